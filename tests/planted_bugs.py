@@ -409,9 +409,6 @@ BUGS = {
         ("node/src/backlog.rs", "LATE_AFTER: Duration = ms(500)", "LATE_AFTER: Duration = ms(500_000)"),
         ("node/src/backlog.rs", "SILENT_AFTER: Duration = ms(3000)", "SILENT_AFTER: Duration = ms(500_000)"),
     ],
-    "never come back to a slow peer that was bypassed": [
-        ("worker/src/receive/peers/bypass.rs", "owner.bypass = Bypass::Over;", ""),
-    ],
     "refill from senders": [
         ("worker/src/tasks/plan.rs", "filter(|_| spec.rounds() == 1).map(", "filter(|_| false).map(")
     ],
@@ -449,7 +446,6 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
-    "never come back to a slow peer that was bypassed",
     "repeat no late fetch",
     "refill from no last owner",
     "refill from senders",

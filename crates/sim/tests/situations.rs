@@ -29,8 +29,6 @@ macro_rules! situations {
 }
 
 situations! {
-    a_slow_owner_is_bypassed_and_still_gives_what_no_other_peer_has:
-        3_000_000_000, "a slow owner is bypassed", "a peer refills a sample";
     the_samples_of_an_overruled_addition_leave_room_for_the_rest_of_an_epoch:
         400_390_060_324, "a worker drops the samples of an overruled addition";
     samples_that_are_dropped_before_any_release_leave_the_disks_at_once:

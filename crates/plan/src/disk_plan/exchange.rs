@@ -26,7 +26,6 @@ pub(super) struct Exchange {
     surplus_kept_bytes: u64,
     /// See [`DiskPlan::keep_room_for_trainers`].
     kept_room_bytes: u64,
-    keeps_older_copies: bool,
 }
 
 impl Exchange {
@@ -82,7 +81,6 @@ impl DiskPlan {
         let placed = self.accounts.iter().filter(|(_, entry)| entry.place <= Place::Owed);
         let needed_bytes: u64 = placed.map(|(record, entry)| self.expected_size(record, entry)).sum();
         if needed_bytes.saturating_add(older_bytes - older_bytes / SLACK_DIVISOR) <= self.expected_limit() {
-            self.exchange.keeps_older_copies = true;
             for (record, _) in older {
                 self.accounts.update(record, |entry| entry.place = Place::Keepsake);
             }
@@ -111,11 +109,6 @@ impl DiskPlan {
     /// peers have handed over, senders would have to supply that too.
     pub fn keep_room_for_trainers(&mut self, bytes: u64) {
         self.exchange.kept_room_bytes = if self.stream == Stream::Exchange { bytes } else { 0 };
-    }
-
-    /// Whether the plan began with the slice of the epoch before the last on the disk.
-    pub fn keeps_older_copies(&self) -> bool {
-        self.exchange.keeps_older_copies
     }
 
     pub fn kept_room_bytes(&self) -> u64 {

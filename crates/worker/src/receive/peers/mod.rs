@@ -5,14 +5,12 @@
 //! |---|---|
 //! | `owner` | what each last owner has yet to give, and how long to wait for it |
 //! | `refill` | which other peers to ask for a sample that the exchange will not bring |
-//! | `bypass` | when to ask those in place of a slow owner |
 //! | `speeds` | which owners are so much slower than most that senders should help |
 //! | `visit` | one connection |
 //! | `opened` | how to parse and hash an owner's message, on any thread |
 //! | `quarantine` | what has come, until a sender has checked its labels |
 //! | this one | whom to visit next, and how much to ask for at once |
 
-mod bypass;
 mod opened;
 mod owner;
 mod quarantine;
@@ -300,9 +298,7 @@ impl PeerTransport {
         exchange.quarantine.release(now, cache, senders);
         exchange.redial(&mem::take(&mut self.moved), out);
         exchange.end_visits(now, &self.pacer, cache, out);
-        exchange.bypass_a_slow_owner(fetching_bytes, cache, out);
         exchange.line_up_holders(now, &self.given_up_at, cache, &mut self.returned);
-        exchange.end_bypasses(cache);
         exchange.lacks_room = false;
         if cache.pipeline.has_written(exchange.begun_at) {
             exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
@@ -390,8 +386,6 @@ impl PeerTransport {
                 if let Some(refill) = exchange.refill.as_mut().filter(|_| is_holder) {
                     let samples = visit.owner.receipts.drain(..).flat_map(|it| it.samples).collect();
                     refill.note_answer(exchange.quarantine.next_number(), samples, &answer.lacked);
-                    // A bypassed owner may still give what this holder has not.
-                    answer.ended.clear();
                 } else if exchange.plan.owners_may_lack {
                     exchange.lacked.extend(&answer.lacked);
                 }
@@ -607,7 +601,7 @@ impl Exchange {
         // Receipts do not wait their turn while room is short, since their owners may be as short of it.
         while self.lacks_room
             && self.visits.len() < MOST_VISITS
-            && let Some(next) = self.waiting.iter().position(|it| it.may_be_visited(now) && it.is_owed_word())
+            && let Some(next) = self.waiting.iter().position(|it| now >= it.visit_at && it.is_owed_word())
         {
             self.visit(now, next, addresses, cache, out);
         }
@@ -618,7 +612,7 @@ impl Exchange {
             .waiting
             .iter()
             .enumerate()
-            .filter(|(_, it)| it.is_holder == are_holders && it.may_be_visited(now));
+            .filter(|(_, it)| it.is_holder == are_holders && now >= it.visit_at);
         Some(due.min_by_key(|(_, owner)| (owner.round < self.first_round, owner.round))?.0)
     }
 
@@ -683,9 +677,8 @@ impl Exchange {
     }
 }
 
-/// A refill had its room as it began. To wait for more could hold up the reads that would free it.
 fn lacks_room(owner: &Owner, cache: &SampleCache, reserved_bytes: u64) -> bool {
-    !owner.is_holder && owner.parts.front().is_some_and(|part| part.lacks_room(cache, reserved_bytes))
+    owner.parts.front().is_some_and(|part| part.lacks_room(cache, reserved_bytes))
 }
 
 /// How long an answer of so many bytes may take. Under a cap, an owner divides that among all its callers.

@@ -36,7 +36,6 @@ pub struct Owner {
     pub round: usize,
     /// It is asked for a [refill](super::refill), and keeps nothing for us.
     pub is_holder: bool,
-    pub bypass: Bypass,
     /// What has yet to be asked for.
     pub parts: VecDeque<Part>,
     /// What it has yet to be told, oldest first.
@@ -51,14 +50,6 @@ pub struct Owner {
     pub visit_at: Time,
     /// Senders get one head start on it, and not one in each visit that breaks.
     pub senders_had_a_head_start: bool,
-}
-
-/// Whether other peers have been asked [in an owner's place](super::bypass). Meanwhile it is not visited.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Bypass {
-    Untried,
-    UnderWay,
-    Over,
 }
 
 /// One block's worth of a sample. That a sample has further stripes is learnt from its first.
@@ -116,7 +107,6 @@ impl Owner {
             name: name.into(),
             round,
             is_holder: true,
-            bypass: Bypass::Untried,
             parts: VecDeque::new(),
             receipts: VecDeque::new(),
             waivers: Vec::new(),
@@ -139,10 +129,6 @@ impl Owner {
         let (name, parts, (receipts, waivers)) =
             (self.name.clone(), self.parts.split_off(half), Default::default());
         Some(Self { name, parts, receipts, waivers, ..*self })
-    }
-
-    pub fn may_be_visited(&self, now: Time) -> bool {
-        now >= self.visit_at && self.bypass != Bypass::UnderWay
     }
 
     pub fn is_settled(&self) -> bool {

@@ -164,15 +164,6 @@ impl Speeds {
         is_slow
     }
 
-    /// Whether the owner has taken far longer than most would for its answers so far and the next, of `asked_bytes`.
-    pub fn is_far_behind(&self, owner: &str, asked_bytes: u64) -> bool {
-        let Some(speed) = self.owners.get(owner) else { return false };
-        let awaited = speed.awaited - speed.judged_from.0;
-        let bytes = (speed.bytes - speed.arriving_bytes).saturating_sub(speed.judged_from.1) + asked_bytes;
-        let is_behind = |usual_s: f64| awaited.as_secs_f64() > FAR_SLOWER_BY * usual_s * bytes as f64;
-        awaited > MAY_BE_LATE_BY && self.median_seconds_a_byte().is_some_and(is_behind)
-    }
-
     /// Of two in the middle, the quicker.
     fn median_seconds_a_byte(&self) -> Option<f64> {
         let heard = self.owners.values().filter(|speed| speed.bytes > 0);

@@ -170,7 +170,7 @@ impl Visit {
         }
         while let Some(&part) = self.owner.parts.front()
             && request.parts.len() < MAX_REQUEST_SAMPLES
-            && (self.owner.is_holder || !part.lacks_room(cache, reserved_bytes + request.room_bytes))
+            && !part.lacks_room(cache, reserved_bytes + request.room_bytes)
         {
             let size = cache.sizes().bounds(part.sample).1;
             let bytes = request.bytes + size.min(MAX_PAYLOAD_BYTES);
