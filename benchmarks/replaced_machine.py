@@ -1,4 +1,4 @@
-"""How soon a machine that is replaced in mid-epoch has its first batch, under `grid` with an early start.
+"""How soon a machine that is replaced in mid-epoch has its first batch, with readers and an early start.
 
     pip install . && python benchmarks/replaced_machine.py
 
@@ -24,11 +24,12 @@ def main() -> None:
     parser.add_argument("--slice-samples", type=int, default=2_000_000)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--transport", default="relay", help="under peers, the other workers refill it")
     parser.add_argument("--program", default="reshuffle")
     args = parser.parse_args()
 
     corpus = f"synthetic:samples={args.slice_samples * args.workers},size=200"
-    flags = ["--readers", 8 * args.workers]
+    flags = ["--readers", 8 * args.workers, "--transport", args.transport]
     with (
         tempfile.TemporaryDirectory() as folder,
         Cluster(corpus, Path(folder, "run"), args.workers, *flags, program=args.program) as cluster,

@@ -19,7 +19,7 @@ chose the one with the fewest open fetches, which helps less than it seems: the 
 | relay | 27.7 | 1.9 |
 | multicast | 7.7 | 2.4 |
 
-The choice and the repeat were not timed apart. The simulation shows that the choice alone is not enough: nothing is known of a sender before its first answer, so the slow one gets a fetch, and the refill waits for that.
+The choice and the repeat were not timed apart. The simulation shows that the choice alone is not enough: nothing is known of a sender before its first answer, so the slow one gets a fetch, and the refill waits for that. With no repeats, 9 of 20 such jobs did.
 
 **What failed.** At first, fetches could be late at any time. In 5 of 2,000 simulated jobs with a validation split, a worker then fetched part of it twice with no fault in any sender: at the start of a job, senders
 get their rates seconds apart. Sparing only the rule of silence then did not help. Now a worker repeats nothing before it has a slice.

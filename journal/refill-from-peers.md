@@ -26,7 +26,7 @@ It also showed a limit. A sample that the lost worker had for two epochs in a ro
 
 | | slices from senders: before | after | epochs lost: before | after |
 |---|---|---|---|---|
-| 8 of 32 replaced 3 s after their death, early start | 5.9 | 0.7 | 0.37 | 0.05 |
+| 8 of 32 replaced 3 s after their death, early start | 5.9 | 0.8 | 0.37 | 0.05 |
 | 1 of 8 replaced | | 0.03 | | |
 | 8 shrink to 7 | | 0.04 | | |
 

@@ -140,6 +140,8 @@ impl Fetcher {
             self.fetching.remove(&sample);
             if cache.plan().wants(sample) {
                 self.to_fetch_throttle.invalidate();
+                // A read may wait for it, and must not also wait for the next list.
+                self.hastened_position = None;
             }
         }
     }
