@@ -721,3 +721,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Refill from peers](refill-from-peers.md)
 - [The cold start, against WebDataset](the-cold-start.md)
+- [A slow disk among peers](a-slow-disk.md)
+- [Churn on a coded link](churn-on-a-coded-link.md)
