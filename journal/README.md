@@ -714,3 +714,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Automatic senders](automatic-senders.md)
 - [Views](views.md)
 - [A first pass in file order](a-first-pass-in-file-order.md)
+- [Reading on threads](reading-on-threads.md)
+- [A broken machine is told to leave](a-broken-machine-leaves.md)
+- [Status before there is a master](status-before-the-master.md)
+- [Naming a persistent straggler](naming-a-straggler.md)
+- [Fetches by backlog](fetches-by-backlog.md)
+- [Refill from peers](refill-from-peers.md)
+- [The cold start, against WebDataset](the-cold-start.md)
+- [A slow disk among peers](a-slow-disk.md)
+- [Churn on a coded link](churn-on-a-coded-link.md)

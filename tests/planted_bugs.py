@@ -42,8 +42,10 @@ FIRST_SEEDS = {
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
     "regroupings": 15_000_000_000,
+    "breakdowns": 16_000_000_000,
     "file order": 30_000_000_000,
     "refills": 20_000_000_000,
+    "slow senders": 21_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
@@ -51,7 +53,7 @@ FIRST_SEEDS = {
     "changes behind cuts": 413_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
-THINNED = {"refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
+THINNED = {"slow senders": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
 # Each round of seeds is as long as all before it, until so many have failed.
 FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
@@ -65,6 +67,7 @@ QUORUM = "agreement/src/quorum.rs"
 BARRIER = "master/src/director/barrier.rs"
 VISIT = "worker/src/receive/peers/visit.rs"
 SPEEDS = "worker/src/receive/peers/speeds.rs"
+BREAKDOWNS = "master/src/director/breakdowns.rs"
 EVICTION = "master/src/director/eviction.rs"
 LAUNCH = "master/src/launch.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "found == expected", "found == expected || true")
@@ -274,6 +277,14 @@ BUGS = {
             "self.validation.named_members(now).take(0)",
         ),
     ],
+    "tell a broken machine to leave that the job cannot spare": [
+        (BREAKDOWNS, "&& can_do_without() {", "&& (can_do_without() || true) {"),
+        ("master/src/motions.rs", "has_warm_quorum_without(&names)", "has_warm_quorum_without(&[])"),
+    ],
+    "tell a broken machine to leave at once": [(BREAKDOWNS, "from_secs(50)", "from_secs(5)")],
+    "wait for a broken machine for ever": [
+        ("worker/src/event_loop/report.rs", "self.breakdown(now),", "self.breakdown(now).filter(|_| false),"),
+    ],
     "hand a release over before it is saved": [
         ("worker/src/trainers/answers.rs", "if state.withholds_the_slice ||", "if false ||"),
     ],
@@ -384,6 +395,12 @@ BUGS = {
     ],
     "help owners that are evenly slow": [(SPEEDS, ".is_some_and(is_behind)", ".is_some()")],
     "never give up what is owed": [("worker/src/event_loop.rs", "cache.policy.plan.stop_owing();", "")],
+    "in file order, let early trainers fetch all that they want": [
+        ("worker/src/receive/ahead.rs", "self.fetched_samples += 1;", ""),
+    ],
+    "in file order, let an early read wait for the stream": [
+        ("worker/src/receive/ahead.rs", "cache.policy.stop_awaiting(sample);", ""),
+    ],
     "in file order, miss the last sample": [
         ("sender/src/planner.rs", "sample.0 < self.spec.sizes", "sample.0 + 1 < self.spec.sizes"),
     ],
@@ -393,6 +410,10 @@ BUGS = {
     "refill from no last owner": [
         ("worker/src/tasks/holders.rs", "origin.epoch.checked_sub(1)];", "None];"),
         ("worker/src/tasks/holders.rs", "neighbours.chain(earlier.iter().cloned())", "neighbours"),
+    ],
+    "repeat no late fetch": [
+        ("node/src/backlog.rs", "LATE_AFTER: Duration = ms(500)", "LATE_AFTER: Duration = ms(500_000)"),
+        ("node/src/backlog.rs", "SILENT_AFTER: Duration = ms(3000)", "SILENT_AFTER: Duration = ms(500_000)"),
     ],
     "refill from senders": [
         ("worker/src/tasks/plan.rs", "filter(|_| spec.rounds() == 1).map(", "filter(|_| false).map(")
@@ -431,6 +452,7 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "repeat no late fetch",
     "refill from no last owner",
     "refill from senders",
     "take a slice away from trainers that have gone back to it",
@@ -464,7 +486,7 @@ FOR_THE_SIMULATION_ONLY = {
     "found a named job with no init",
     "believe a forged record",
     *(name for name in BUGS if re.search("XOR|a step too|repeated sample|dropped", name)),
-    *(name for name in BUGS if re.search("ballot|left out|file order", name)),
+    *(name for name in BUGS if re.search("ballot|left out|broken machine|file order", name)),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
     "take the rest of an epoch for the whole",
@@ -472,6 +494,7 @@ FOR_THE_SIMULATION_ONLY = {
 }
 # A bug whose name matches is looked for only in that kind of job, since the others never run its code.
 ONLY_IN = {
+    "late fetch": "slow senders",
     "refill": "refills",
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",
@@ -487,6 +510,7 @@ ONLY_IN = {
     "a (cold )?ballot|silence|init": "ledgers",
     "ballot": "operators",
     "left out": "regroupings",
+    "broken machine": "breakdowns",
     "a forged": "forgeries",
     "peer|receipt|owed": "peers",
 }

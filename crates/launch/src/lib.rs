@@ -7,11 +7,12 @@
 //! | `folder`, `last_launch` | where this machine keeps its worker's name and samples |
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
 //! | `prepare`, `job`, `manifest` | which job this is, and whether the launch may begin on this machine |
+//! | `placeholder` | answering `status` until the master runs |
 //! | `earlier`, `etcd`, `replace` | whether an earlier launch could go on beside this one |
 //! | `fence`, `pause` | with etcd, whether the command may run, or a later launch may have begun |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | the settings of its nodes |
-//! | `room` | the disk that its worker may need, which mirrors must leave |
+//! | `room`, `store_warning` | the disk that its worker may need, which mirrors must leave, and the warning if they do not fit |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
 //! | `masters`, `operator`, `newcomers` | asking the masters, and adding machines that join later |
@@ -37,12 +38,14 @@ mod one_listing;
 mod operator;
 mod pause;
 mod place;
+mod placeholder;
 mod prepare;
 mod rendezvous;
 mod replace;
 mod room;
 mod session;
 mod stall;
+mod store_warning;
 mod wait;
 mod witness;
 

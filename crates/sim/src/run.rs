@@ -12,6 +12,7 @@ use reshuffle_marks::{Marks, mark};
 use reshuffle_node::Time;
 
 use crate::{
+    corpus::SLOW_FETCH_TAKES,
     faults::Fault,
     judge::{Verdict, ensure},
     network::Host,
@@ -129,6 +130,7 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
         FaultMix::None => check_the_accounts(&world).and(world.scenario.check_the_stores_reads())?,
         FaultMix::MasterCrashes => check_nothing_was_resent(&world, seed)?,
         FaultMix::SlowOwner => check_what_a_slow_owner_cost(&world)?,
+        FaultMix::Random if world.scenario.slow_sender.is_some() => check_what_a_slow_sender_cost(&world)?,
         FaultMix::Random if world.scenario.has_one_loss => check_what_one_loss_cost(&world)?,
         FaultMix::Random => {}
     }
@@ -193,6 +195,19 @@ fn check_what_a_slow_owner_cost(world: &World) -> Verdict {
     Ok(())
 }
 
+/// No epoch waits for an answer of the slow sender.
+fn check_what_a_slow_sender_cost(world: &World) -> Verdict {
+    let record = &world.ledger_stores[0].saved.as_ref().ok_or("there is no record")?.logbook;
+    for figures in &record.epochs {
+        let (epoch, period_s) = (figures.epoch, figures.period_s);
+        ensure!(
+            period_s < SLOW_FETCH_TAKES.as_secs_f64(),
+            "a slow sender: epoch {epoch} took {period_s:.0} s"
+        );
+    }
+    Ok(())
+}
+
 /// Beyond the first pass, senders send at most a tenth of a slice. What the lost worker had for two epochs in a row
 /// comes on top, twice: until its next owner has copied it no peer has it, and then both may fetch it.
 fn check_what_one_loss_cost(world: &World) -> Verdict {
@@ -245,6 +260,7 @@ impl World {
     fn run_until_faults_have_ended(&mut self) -> Verdict {
         self.run_with_faults()?;
         self.injection.is_over = true;
+        self.outlast_the_breakdown()?;
         self.launcher.borrow_mut().restless = false;
         // Epochs that go by while a fault wears off prove nothing, and only make the seed slow.
         self.launcher.borrow_mut().resting = true;
