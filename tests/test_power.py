@@ -314,6 +314,7 @@ def test_what_was_written_directly_is_durable_once_it_is_released(disks, up, tmp
             cluster.signal(name, signal.SIGSTOP)
         cluster.restart("w1")
         part = cluster.epoch(epoch, ["w1"])["w1"]
-        assert len(part) == 24 and list(part) == [corpus[key] for key in part.keys]
+        assert len(part) == 24
+        assert list(part) == [corpus[key] for key in part.keys]
         for name in others:
             cluster.signal(name, signal.SIGCONT)

@@ -27,7 +27,7 @@ pub struct DecodeTask {
 pub enum Arrived {
     FromSender(ArrivedBlock),
     /// A peer's samples are plain, and were hashed as they came.
-    FromPeer(DecodedBlock),
+    FromPeer(Box<DecodedBlock>),
 }
 
 /// It is decoded in place.

@@ -102,7 +102,7 @@ impl Backlog {
             self.waiting.pop_front_if(|block| matches!(block, Arrived::FromPeer(_)))
         {
             self.waiting_bytes -= block.memory_bytes;
-            blocks.push(block);
+            blocks.push(*block);
         }
         if !blocks.is_empty() {
             self.decode_at.take_if(|_| self.waiting.is_empty());

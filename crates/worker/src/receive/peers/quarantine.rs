@@ -114,7 +114,7 @@ impl Quarantine {
             }
             mem::take(&mut answer.blocks)
                 .into_iter()
-                .for_each(|block| cache.pipeline.accept(Arrived::FromPeer(block)));
+                .for_each(|block| cache.pipeline.accept(Arrived::FromPeer(Box::new(block))));
             self.unwritten.push_back((cache.pipeline.mark(), answer));
         }
         while let Some((_, answer)) =
