@@ -28,9 +28,24 @@ launch, with about 2.5 s for importing PyTorch. These are single runs on a share
 | and with whole pieces in each segment | 10.8 s | 11.1 s | 451 MB | 1.00, 108 |
 | a manifest and an early start, in reading order | 9.5 s | 14.8 s | 632 MB | 1.00, 256 |
 | in file order, with a thirty-second at once | 7.3 s | 11.8 s | 488 MB | 1.07, 703 |
-| with a twentieth at once | 3.5 s | 10.9 s | 480 MB | 1.07, 773 |
+| with a twentieth at once, still kept by the senders | 3.5 s | 10.9 s | 480 MB | 1.07, 773 |
 
 The bytes into a port include the start of epoch 1. The fall from 256 to 108 requests without a manifest is that of [larger ranges](large-ranges.md).
+
+## Against WebDataset
+
+These are from `benchmarks/cold_start`, with four machines and four senders, uneven shards and 4.9 slices of disk each. The loaders took turns, on four cores of a very busy machine.
+
+| | runs | reshuffle | WebDataset | passes, requests a MB |
+|---|---|---|---|---|
+| no manifest, 110 KB: end of epoch 0 | 3 | 10.9 s (10.3 to 11.1) | 8.1 s (8.0 to 8.4) | 1.00, 0.11 |
+| no manifest, 16 KB: end of epoch 0 | 3 | 11.9 s (11.7 to 12.4) | 9.3 s (8.7 to 9.9) | 1.00, 0.11 |
+| a manifest, 110 KB and 16 KB: end of epoch 0 | 1 | 11.9 s and 13.1 s | | 1.00, 0.11 |
+| with an early start too, 110 KB: first batch | 4 | 6.3 to 6.9 s | 4.1 to 4.4 s | 1.08, 0.82 |
+| with an early start too, 16 KB: first batch | 1 | 5.7 s | 3.6 s | 1.08, 4.84 |
+
+With the early start, epoch 0 ended after 12.4 to 12.9 s, and after 13.6 s at 16 KB. Its first batch took 1.5 to 1.6 times WebDataset's here, but 4.8 and 5.2 s against 4.6 s in the setting of the table above,
+whose disks are not in memory. The cause of the difference has not been found. Eight machines on those four cores took 13.8 s against 8.7 s, which says little, since they were short of cores.
 
 ## Decisions, and what failed
 
