@@ -13,6 +13,7 @@ mod hints;
 mod holdings;
 mod lists;
 mod mark;
+mod pace;
 mod page_cache;
 mod ready;
 mod slice;

@@ -16,7 +16,7 @@ use reshuffle_plan::{
     hash::{self, hash_each},
 };
 use reshuffle_wire::local::{
-    Entry, Lease, Refusal, Request, Response, RestHeader, SliceHeader, ValidationRequest,
+    Entry, Lease, Reads, Refusal, Request, Response, RestHeader, SliceHeader, ValidationRequest,
 };
 
 use crate::{
@@ -27,6 +27,7 @@ use crate::{
     fork::between_forks,
     hints::Hints,
     lists::Lists,
+    pace::Pace,
     ready::{Extent, ReadySample, read_extents, total_bytes},
     wait::{OnWait, keep_waiting},
 };
@@ -51,6 +52,7 @@ pub struct Slice {
     lists: Arc<Lists>,
     files: OpenFiles,
     hints: Arc<Hints>,
+    pace: Pace,
 }
 
 impl Slice {
@@ -83,6 +85,7 @@ impl Slice {
             socket: socket.into(),
             edition: Edition::of(&header),
             hints: Hints::new(&header, &lists),
+            pace: Pace::new(),
             header,
             lists,
             files: OpenFiles::default(),
@@ -229,6 +232,28 @@ impl Slice {
         samples: &[ReadySample],
         buffers: Vec<&mut [MaybeUninit<u8>]>,
     ) -> Vec<Option<Vec<u8>>> {
+        let originals = self.read_early(samples, buffers);
+        self.count_reads(samples[..originals.len()].last().map(ReadySample::position), originals.len());
+        originals
+    }
+
+    /// Tells the worker how far and how fast this process reads, about once a second.
+    pub(crate) fn count_reads(&self, last_position: Option<usize>, samples: usize) {
+        if let Some(position) = last_position.filter(|_| !self.header.is_validation())
+            && let Some((samples, over)) = self.pace.add(samples as u32)
+        {
+            let (position, slice_samples) = (position as u32 + 1, self.len() as u32);
+            let reads = Reads { lease: self.lease(), samples, over, position, slice_samples };
+            self.advise("a count of reads", &Request::Reads(reads));
+        }
+    }
+
+    /// As [`Self::read_ready`], for samples that count as read only once they are handed over.
+    pub(crate) fn read_early(
+        &self,
+        samples: &[ReadySample],
+        buffers: Vec<&mut [MaybeUninit<u8>]>,
+    ) -> Vec<Option<Vec<u8>>> {
         let mut stored = Vec::with_capacity(samples.len());
         self.with_leased_data(|data| {
             let reads = samples.iter().zip(buffers);
@@ -282,6 +307,15 @@ impl Slice {
 
     /// As [`Slice::read_into`]. If it succeeds, it has written all of `buffer`.
     pub fn read_into_uninit(
+        &self,
+        position: usize,
+        buffer: &mut [MaybeUninit<u8>],
+        on_wait: OnWait,
+    ) -> Result<(), ClientError> {
+        self.read_or_repair(position, buffer, on_wait).inspect(|()| self.count_reads(Some(position), 1))
+    }
+
+    fn read_or_repair(
         &self,
         position: usize,
         buffer: &mut [MaybeUninit<u8>],
@@ -344,6 +378,7 @@ impl Slice {
     /// that would close them.
     pub fn close_files(&self) {
         self.files.close();
+        self.pace.forget();
     }
 
     fn unreadable(&self, key: &[u8], cause: io::Error) -> ClientError {

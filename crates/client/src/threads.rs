@@ -134,6 +134,7 @@ impl<B: Buffer> ReadThreads<B> {
         let read = Vec::from_iter(ready.into_iter().zip(filled).map(|(sample, it)| (sample, it.1, it.2)));
         let count = read.len().clamp(1, run.left);
         self.advance(count);
+        slice.count_reads(read.last().map(|it| it.0.position()), read.len());
         read
     }
 
@@ -173,7 +174,7 @@ impl<B> Drop for ReadThreads<B> {
 impl<B: Buffer> Task<B> {
     fn run(mut self, slice: &Slice) {
         let ready = slice.ready(&self.positions, usize::MAX);
-        let originals = slice.read_ready(&ready, self.buffers.iter_mut().map(B::bytes).collect());
+        let originals = slice.read_early(&ready, self.buffers.iter_mut().map(B::bytes).collect());
         // Freeing a buffer may take a lock of its owner's, which a fork must not inherit held.
         between_forks(move || {
             let Self { positions, buffers, answer } = self;

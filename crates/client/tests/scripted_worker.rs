@@ -106,7 +106,10 @@ impl Machine {
                 let mut body = vec![0; message::body_length(prefix).unwrap()];
                 stream.read_exact(&mut body).unwrap();
                 let responses = &script[requests.len()];
-                requests.push(message::decode(&body).unwrap());
+                match message::decode(&body).unwrap() {
+                    Request::Reads(_) => continue,
+                    request => requests.push(request),
+                }
                 for response in responses {
                     response.send(&stream);
                 }

@@ -426,6 +426,7 @@ impl Machine for Master {
         self.save(now, out);
         if !self.is_deposed && now >= self.decide_at() {
             self.decide(now, out);
+            self.director.note_read_wait();
             self.save(now, out);
         }
         self.decide_at().max(now + ms(1))

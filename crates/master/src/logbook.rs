@@ -5,7 +5,7 @@ use reshuffle_plan::{Epoch, Membership};
 use reshuffle_wire::{
     control::{Course, JobState, LinkSettings, Release, Roster, Term},
     record::JobHolder,
-    status::{CorpusPaths, EpochFigures, EventKind, JobEvent, PersistentStraggler, Status},
+    status::{CorpusPaths, EpochFigures, EventKind, JobEvent, PersistentStraggler, Status, Waits},
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,9 @@ pub struct Logbook {
     /// The figures of such a release, once a restart has found it in a record that is not known to be committed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsettled: Option<EpochFigures>,
+    /// The serial of a release, and the mean wait in reads since. A job's last epoch has no later figures to hold that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_wait_s: Option<(u64, f64)>,
     pub events: Vec<JobEvent>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub standstill: Option<Standstill>,
@@ -135,6 +138,11 @@ impl Logbook {
         })
     }
 
+    /// The mean wait in reads that has been noted since the last release.
+    pub(crate) fn open_read_wait_s(&self, state: &JobState) -> f64 {
+        self.read_wait_s.filter(|it| it.0 == state.serial()).map_or(0.0, |it| it.1)
+    }
+
     /// A status without the job's identity, and without what only a running master knows.
     /// The status of a job that is to have these members, and has no master yet.
     pub fn status_before_the_start(&self, members: Membership) -> Status {
@@ -161,6 +169,11 @@ impl Logbook {
             evicted: state.roster.evicted(),
             // An epoch that started early has no figures to show until its slices are whole.
             epochs: self.epochs.iter().filter(|it| it.serial != state.open_serial()).cloned().collect(),
+            open_waits: self
+                .epochs
+                .iter()
+                .filter(|it| it.serial == state.open_serial())
+                .fold(Waits { barrier_wait_s: 0.0, read_wait_s: self.open_read_wait_s(state) }, Waits::plus),
             next: None,
             stragglers: Vec::new(),
             persistent_straggler: self.persistent_straggler(&state.roster.members),

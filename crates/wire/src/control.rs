@@ -274,6 +274,9 @@ pub struct WorkerReport {
     /// How long its trainers have waited for samples since that release, or since the worker started.
     #[serde(default)]
     pub read_wait: Duration,
+    /// Present once its trainers have told it of reads from the released slice.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reading: Option<Reading>,
     /// A trainer is waiting, and would like to be told for whom.
     pub has_waiting_trainer: bool,
     pub progress: Option<GoalProgress>,
@@ -341,6 +344,16 @@ pub enum BreakdownCause {
     Unreachable,
 }
 
+/// How far and how fast a worker's trainers read.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    /// The position after the last that they have read.
+    pub position: u32,
+    pub slice_samples: u32,
+    /// Over the last ten seconds.
+    pub samples_per_s: f32,
+}
+
 impl WorkerReport {
     /// Whether it has no news, but for figures that drift all the time.
     pub fn repeats(&self, last: &Self) -> bool {
@@ -362,6 +375,7 @@ impl WorkerReport {
                 awaited_owner: last.awaited_owner.clone(),
                 peer_bytes,
                 progress,
+                reading: last.reading,
                 ..self.clone()
             }
     }

@@ -85,6 +85,19 @@ pub enum Request {
     /// Trainers fill holes with the positions from this one on. They read those from the end backwards, and long before
     /// their round. Not answered.
     Fillers { lease: Lease, first: u32 },
+    /// Not answered. A worker of 0.4.0 refuses it, which costs only the figures.
+    Reads(Reads),
+}
+
+/// What one process has read since it last said so.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reads {
+    pub lease: Lease,
+    pub samples: u32,
+    pub over: Duration,
+    /// The position after the last of them.
+    pub position: u32,
+    pub slice_samples: u32,
 }
 
 /// The last slice that a trainer's process was handed.

@@ -51,6 +51,9 @@ pub struct Status {
     #[serde(default)]
     pub evicted: Vec<String>,
     pub epochs: Vec<EpochFigures>,
+    /// The waits that no entry of `epochs` has yet.
+    #[serde(default)]
+    pub open_waits: Waits,
     /// Absent when no master is running.
     pub next: Option<NextEpoch>,
     /// Members that are holding the others up.
@@ -76,7 +79,28 @@ pub struct Status {
     pub indexing: Option<Indexing>,
 }
 
+/// How long the mean worker's trainers have waited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waits {
+    pub barrier_wait_s: f64,
+    pub read_wait_s: f64,
+}
+
+impl Waits {
+    pub fn plus(self, figures: &EpochFigures) -> Self {
+        Self {
+            barrier_wait_s: self.barrier_wait_s + figures.barrier_wait_s,
+            read_wait_s: self.read_wait_s + figures.read_wait_s,
+        }
+    }
+}
+
 impl Status {
+    /// In the epochs on record, and since.
+    pub fn waits(&self) -> Waits {
+        self.epochs.iter().fold(self.open_waits, Waits::plus)
+    }
+
     /// Numbers its epochs as trainers do, from the job's `--epoch-offset` on.
     pub fn in_trainers_epochs(mut self) -> Self {
         let offset = self.spec.as_ref().map_or(0, JobSpec::epoch_offset);
@@ -335,6 +359,9 @@ pub struct WorkerStatus {
     /// How long they have waited for samples since the last release.
     #[serde(default)]
     pub read_wait_s: f64,
+    /// Absent until its trainers have read the released slice for a second.
+    #[serde(default)]
+    pub reading: Option<crate::control::Reading>,
     /// It holds its slice of the next epoch, verified and durable.
     pub ready: bool,
     pub held_samples: u32,

@@ -44,6 +44,7 @@ impl Director {
     /// All but the job's identity, and whether this master leads.
     pub fn status(&self, now: Time, waiting_for: String) -> Status {
         let mut status = self.log.status(&self.state, self.term);
+        self.add_open_waits(now, &mut status.open_waits);
         let goal = self.goal();
         let last_release_s = status.epochs.last().map(|last| last.released_unix_s);
         let link_bytes = self.accounts.total(self.state.open_serial()).link_bytes;
@@ -73,6 +74,7 @@ impl Director {
                 has_waiting_trainer: report.has_waiting_trainer,
                 barrier_wait_s: self.barrier_wait_s(now, slot),
                 read_wait_s: self.read_wait_s(slot),
+                reading: report.reading.filter(|_| slot.presence(now) == Presence::Live),
                 ready: goal.is_some_and(|goal| slot.is_ready(goal.id)),
                 held_samples: progress.map_or(0, |progress| progress.held_samples),
                 slice_samples: progress.map_or(0, |progress| progress.slice_samples),

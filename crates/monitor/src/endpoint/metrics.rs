@@ -1,5 +1,7 @@
 //! Every metric, made afresh for each scrape from what the node says of itself.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::{
     encoding::text,
     metrics::{
@@ -120,6 +122,7 @@ impl Page {
             job.leave_out(inherited, &status.epochs);
         }
         let link_bytes = job.of_link(totals, status.next.as_ref().map_or(0, |next| next.link_bytes));
+        let waits = job.of_waits(totals, status.open_waits);
         self.counter("link_bytes", "All that crossed the shared link towards the workers", link_bytes as f64);
         self.counter(
             "repair_bytes",
@@ -140,12 +143,12 @@ impl Page {
         self.counter(
             "barrier_wait_seconds",
             "Time from a worker's own request to the release; the mean",
-            totals.barrier_wait_s,
+            waits.barrier_wait_s,
         );
         self.counter(
             "read_wait_seconds",
             "Time that a worker's trainers waited for samples; the mean",
-            totals.read_wait_s,
+            waits.read_wait_s,
         );
         self.counter("faults", "Nodes lost, disks failed or swapped, and masters replaced", faults as f64);
         let Some(last) = status.epochs.last() else { return };
@@ -187,6 +190,24 @@ impl Page {
         each("worker_damaged_samples", "Samples that failed their hash since it started", &|worker| {
             worker.damaged_samples
         });
+        let mut each = |name: &str, help: &str, value: &dyn Fn(&WorkerStatus) -> Option<f64>| {
+            let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+            for worker in &status.workers {
+                family.get_or_create(&[("worker", worker.name.clone())]).set(value(worker).unwrap_or(0.0));
+            }
+            self.0.register(name, help, family);
+        };
+        each("worker_samples_per_second", "What its trainers read, over the last ten seconds", &|worker| {
+            Some(worker.reading?.samples_per_s.into())
+        });
+        each("worker_epoch_read_ratio", "How far through its slice its trainers are", &|worker| {
+            worker.reading.map(|it| f64::from(it.position) / f64::from(it.slice_samples.max(1)))
+        });
+        each(
+            "worker_read_wait_seconds",
+            "Time that they have waited for samples since the last release",
+            &|worker| Some(worker.read_wait_s),
+        );
     }
 
     fn follower(&mut self, Follower { has_master, term, worker, .. }: &Follower) {

@@ -3,7 +3,7 @@
 //! When a master is restarted they do, and Prometheus takes all that they then show for new. So a process
 //! counts only what has happened since it started.
 
-use reshuffle_wire::status::{EpochFigures, EventKind, Inherited, JobEvent};
+use reshuffle_wire::status::{EpochFigures, EventKind, Inherited, JobEvent, Waits};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Totals {
@@ -39,6 +39,7 @@ pub struct JobTotals {
     link_bytes: u64,
     /// The part of the epoch under way at the start that an earlier process has counted.
     inherited_bytes: u64,
+    waits: Waits,
     faults: u64,
     last_event: Option<JobEvent>,
 }
@@ -74,6 +75,15 @@ impl JobTotals {
         let bytes = released.link_bytes.saturating_add(next_bytes).saturating_sub(self.inherited_bytes);
         self.link_bytes = self.link_bytes.max(bytes);
         self.link_bytes
+    }
+
+    /// All waits, with those under way. It keeps the highest so far, since a trainer may take a request back.
+    pub fn of_waits(&mut self, released: Totals, open: Waits) -> Waits {
+        self.waits = Waits {
+            barrier_wait_s: self.waits.barrier_wait_s.max(released.barrier_wait_s + open.barrier_wait_s),
+            read_wait_s: self.waits.read_wait_s.max(released.read_wait_s + open.read_wait_s),
+        };
+        self.waits
     }
 
     pub fn of_faults(&mut self, events: &[JobEvent]) -> u64 {

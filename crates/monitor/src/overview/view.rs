@@ -5,7 +5,10 @@ use reshuffle_program::{
     progress::{describe_indexing, describe_pace},
     units::{show_bytes, show_gain, show_rate},
 };
-use reshuffle_wire::status::{EpochFigures, PersistentStraggler, Presence, Status, WorkerStatus};
+use reshuffle_wire::{
+    control::Reading,
+    status::{PersistentStraggler, Presence, Status, Waits, WorkerStatus},
+};
 
 use super::{Steady, describe_job, describe_size, epoch_headings, epoch_row, time_of};
 
@@ -52,8 +55,14 @@ impl<'a> View<'a> {
 
     /// The whole view. What comes and goes is last, so that the rest keeps its place while it is watched.
     pub fn text(&self) -> String {
-        let parts =
-            [self.summary(), self.epochs(), self.events(), self.unicast_workers(), self.slowest_workers()];
+        let parts = [
+            self.summary(),
+            self.epochs(),
+            self.events(),
+            self.unicast_workers(),
+            self.trainers(),
+            self.slowest_workers(),
+        ];
         let parts = parts.iter().filter(|lines| !lines.is_empty()).map(|lines| lines.join("\n"));
         // Problems and paths are in other processes' words, which must not steer the terminal.
         parts.collect::<Vec<_>>().join("\n\n").replace(|c: char| c.is_control() && c != '\n', " ")
@@ -146,17 +155,32 @@ impl<'a> View<'a> {
 
     /// The mean worker's waits, in the epochs on record and since.
     fn trainers_waits(&self) -> Option<String> {
-        let Status { epochs, workers, members, .. } = self.status;
-        epochs.first()?;
-        let total = |past: fn(&EpochFigures) -> f64, present: fn(&WorkerStatus) -> f64| {
-            let present_s: f64 = workers.iter().filter(|worker| worker.member).map(present).sum();
-            epochs.iter().map(past).sum::<f64>() + present_s / f64::from(members.count())
-        };
+        let Waits { barrier_wait_s, read_wait_s } = self.status.epoch.map(|_| self.status.waits())?;
         Some(format!(
-            "waited  {:.2} s at barriers and {:.2} s in reads, on the mean worker",
-            total(|figures| figures.barrier_wait_s, |worker| worker.barrier_wait_s),
-            total(|figures| figures.read_wait_s, |worker| worker.read_wait_s),
+            "waited  {barrier_wait_s:.2} s at barriers and {read_wait_s:.2} s in reads, on the mean worker"
         ))
+    }
+
+    /// The machines that are least far through the epoch come first.
+    fn trainers(&self) -> Vec<String> {
+        let mut reading = Vec::from_iter(self.status.workers.iter().filter_map(|it| Some((it, it.reading?))));
+        let fraction = |it: &Reading| f64::from(it.position) / f64::from(it.slice_samples.max(1));
+        reading.sort_by(|a, b| fraction(&a.1).total_cmp(&fraction(&b.1)));
+        let rate: f64 = reading.iter().map(|it| f64::from(it.1.samples_per_s)).sum();
+        let mut title = format!("trainers, {rate:.0} samples/s in all");
+        if reading.len() > self.most_workers {
+            title += &format!("; the least far of {} machines", reading.len());
+            reading.truncate(self.most_workers);
+        }
+        let width = reading.iter().map(|it| it.0.name.len()).max().unwrap_or(0);
+        let row = |(WorkerStatus { name, read_wait_s, .. }, it): (&WorkerStatus, Reading)| {
+            let (bar, Reading { position, slice_samples, samples_per_s }) = (bar(fraction(&it)), it);
+            format!(
+                "  {name:width$} {bar} at {position} of {slice_samples}, {samples_per_s:.0} samples/s, \
+                 waited {read_wait_s:.1} s in reads"
+            )
+        };
+        titled(title, reading.into_iter().map(row))
     }
 
     fn epochs(&self) -> Vec<String> {

@@ -53,10 +53,10 @@ pub fn render(status: &Status) -> Result<String> {
     Ok(page.into_string())
 }
 
-fn totals(Status { epochs, events, .. }: &Status) -> Markup {
+fn totals(status @ Status { epochs, events, .. }: &Status) -> Markup {
     let sum =
         |bytes: fn(&EpochFigures) -> u64| show_bytes(epochs.iter().map(bytes).fold(0, u64::saturating_add));
-    let seconds = |each: fn(&EpochFigures) -> f64| format!("{:.2} s", epochs.iter().map(each).sum::<f64>());
+    let waits = status.waits();
     let (steady, faults) = (Steady::of(epochs), events.iter().filter(|event| event.kind == EventKind::Fault));
     let kinds_of_fault = events::group(events).into_iter().filter(events::Group::is_fault).count();
     html! {
@@ -66,8 +66,8 @@ fn totals(Status { epochs, events, .. }: &Status) -> Markup {
                 div { b { (format!("{:.2} s", steady.median_period_s)) } "median period" }
                 div { b { (format!("{:.2} s", steady.worst_wait_s)) } "worst wait" }
             }
-            div { b { (seconds(|figures| figures.barrier_wait_s)) } "waited at barriers" }
-            div { b { (seconds(|figures| figures.read_wait_s)) } "waited in reads" }
+            div { b { (format!("{:.2} s", waits.barrier_wait_s)) } "waited at barriers" }
+            div { b { (format!("{:.2} s", waits.read_wait_s)) } "waited in reads" }
             div { b { (sum(|figures| figures.link_bytes)) } "link bytes" }
             div { b { (sum(|figures| figures.repair_bytes)) } "of which repair" }
             @if epochs.iter().any(|figures| skipped_bytes(figures) > 0) {

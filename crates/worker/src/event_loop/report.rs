@@ -112,6 +112,7 @@ impl Worker {
             asked_ago: self.trainers.asked_ago(now),
             named_members: self.named_members(now).map(Membership::digest),
             read_wait: self.trainers.read_wait(now),
+            reading: state.and_then(|state| self.trainers.pace.reading(now, state.leased()?.1)),
             has_waiting_trainer: self.trainers.has_waiters(),
             progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),
             store_identity: cache.map_or(0, |cache| cache.store().header().identity),

@@ -84,6 +84,7 @@ impl TrainerSessions {
             Request::Discard { .. }
             | Request::Fillers { .. }
             | Request::Holding(_)
+            | Request::Reads(_)
             | Request::Identify
             | Request::Validation(_) => {
                 unreachable!("no such request waits here")

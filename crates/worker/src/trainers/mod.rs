@@ -14,6 +14,7 @@
 //! | `listing` | the list of a slice, which trainers map |
 //! | `lookup` | how to get its samples ready for a trainer |
 //! | `names` | the keys of later rounds, which are fetched without their samples |
+//! | `pace` | how far and how fast they read |
 //! | `read_wait` | how long they have waited for those |
 //! | `record_check` | whether a master has shown, since a request came, that no drop is missing |
 //! | `repeats` | the samples that the slice has more than once |
@@ -33,6 +34,7 @@ mod listing;
 mod lookup;
 mod misses;
 mod names;
+mod pace;
 mod read_wait;
 mod record_check;
 mod repeats;
@@ -104,6 +106,7 @@ pub struct TrainerSessions {
     served_ranks: BTreeSet<u16>,
     pub discards: Discards,
     read_wait: ReadWait,
+    pub pace: pace::Pace,
     pub record_check: RecordCheck,
     pub rounds: Rounds,
     pub missing_names: MissingNames,
@@ -179,6 +182,7 @@ impl TrainerSessions {
             served_ranks: BTreeSet::new(),
             discards: Discards::restored(discards),
             read_wait: ReadWait::default(),
+            pace: Default::default(),
             record_check: RecordCheck::default(),
             rounds: Rounds::default(),
             missing_names: MissingNames::default(),
@@ -198,6 +202,9 @@ impl TrainerSessions {
         out: &mut Outbox,
     ) {
         self.hung_up(link);
+        if let Request::Reads(reads) = request {
+            return self.pace.add(now, reads);
+        }
         if let Request::Fillers { lease, first } = request {
             if self.known_lease == Some(lease) {
                 self.rounds.fillers.begin_at(first as usize);
