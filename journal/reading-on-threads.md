@@ -19,10 +19,27 @@ There were two ways. The threads could fill a ring of tensors, as in the prototy
 
 ## Figures
 
-`benchmarks/read_rate.py` measures each interface.
+Thousands of samples a second through a `DataLoader` with no processes, on a quiet machine of 32 cores. Each is the median of three, followed by the worst run and the CPU µs for a sample. LitData is at the better of 0 and 4 processes. Streaming and WebDataset were not run, since an earlier study had both behind LitData. Below 16 KB, our cold file is evicted again whenever a tenth of it has been read in, and LitData's is not.
+
+| | no threads | 4 threads | 8 threads | LitData | 4 and 8 threads over LitData |
+|---|---|---|---|---|---|
+| warm, 100 B | 581 (572; 1.7) | 986 (957; 2.5) | 951 (866; 2.8) | 194 (134; 5.1) | 5.1, 4.9 |
+| warm, 4 KB | 207 (185; 4.8) | 304 (283; 7.1) | 266 (264; 7.8) | 159 (159; 6.3) | 1.9, 1.7 |
+| warm, 110 KB | 16.1 (15.1; 57) | 64.3 (54.1; 78) | 94.6 (62.7; 86) | 34.3 (32.1; 29) | 1.9, 2.8 |
+| warm, 1 MB | 2.2 (2.1; 429) | 10.0 (9.3; 493) | 14.4 (12.6; 572) | 4.7 (3.9; 210) | 2.1, 3.0 |
+| cold, 100 B | 59 (49; 31) | 78 (59; 29) | 79 (64; 27) | 196 (192; 5.1) | 0.4, 0.4 |
+| cold, 4 KB | 75 (67; 32) | 70 (55; 35) | 79 (47; 37) | 114 (99; 8.0) | 0.6, 0.7 |
+| cold, 110 KB | 14.7 (13.5; 127) | 17.2 (7.1; 182) | 10.5 (6.0; 226) | 10.1 (9.5; 80) | 1.7, 1.0 |
+| cold, 1 MB | 2.0 (2.0; 889) | 2.6 (2.0; 1,071) | 3.1 (1.5; 1,034) | 1.2 (1.2; 635) | 2.1, 2.5 |
+
+The aim was 2.5 warm and 2 cold. It is missed warm at 4 KB, and cold below 1 MB. Short cold samples cost one request each, which only a layout in reading order can cure. The poor worst runs of large cold samples with threads are not explained.
+
+On the shared machine, with four cores, `collate_buffer` took a warm loader from 37 to 24 thousand samples a second at 110 KB, and from 6.8 to 3.4 at 1 MB. Four threads took `Stream` with `pack` from 9.5 to 19.9 at 110 KB, and from 1.4 to 3.6 at 1 MB. `benchmarks/read_rate.py` measures each interface.
 
 ## What limits it
 
 Below about 16 KB the trainer's own thread is the limit, and more threads add nothing. At 4 KB with batches of 64, a profile gave it 30% of all CPU time in the interpreter and 15% in our extension and `malloc`, against 52% on the reading threads.
 
-A `Stream` spends about 5 µs a sample in Python on marks and `pack`, and a stage of the program's own added about 5 more for the check of its order. Both now have a short way for the usual case. They remain Python for each sample, so with short samples threads gain a stream little. Going further needs marks that cover a run of samples.
+Each batch also costs about 75 µs in PyTorch and in our checks. Touching all of a run's objects in a tight loop, so that their cache lines come back from the other cores together, gained about 5% at 4 KB. That was within the noise, and was not kept.
+
+A `Stream` spends about 5 µs a sample in Python on marks and `pack`, and a stage of the program's own added about 5 more for the check of its order. Both now have a short way for the usual case, whose gain could not be told from the shared machine's noise. They remain Python for each sample, so with short samples threads gain a stream little. Going further needs marks that cover a run of samples.

@@ -29,6 +29,8 @@ Samples a second with a `DataLoader`, cold, on four cores of a shared virtual ma
 | 1 MB | 0 | 479 (451) | 904 (866) | 1.9 |
 | 1 MB | 4 | 1,181 (1,010) | 1,261 (1,230) | 1.1 |
 
+Those rows were measured while every read was still watched for a wait. With the final code, 4 KB with no processes gave 58,000 (56,600) against 17,400 (7,500), a ratio of 3.3.
+
 Iterating a slice now reads in runs. Warm, by itself, that took the CPU time of a sample from 5.1 to 3.3 µs at 4 KB, and from 1.6 to 1.4 µs at 100 B. A run is handed over for a millisecond. After that each sample is checked against the lease and the list, so an expired slice still raises at once.
 
 ## What failed
