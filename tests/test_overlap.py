@@ -169,10 +169,17 @@ def test_status_the_metrics_and_the_report_show_how_long_trainers_waited(job, tm
     assert last["worst_read_wait_s"] / WORKERS <= last["read_wait_s"] + 0.001 < last["worst_read_wait_s"]
     assert last["wait_s"] + 1 < last["barrier_wait_s"] < last["period_s"]
 
-    cluster.command("report", "--output", tmp_path / "report.html")
-    page = urlopen(f"http://{cluster.nodes['m0']['metrics']}/metrics").read().decode()
+    def shown():
+        """None while workers still report the moment that trainers waited after the release."""
+        open_waits = cluster.status()["open_waits"]
+        cluster.command("report", "--output", tmp_path / "report.html")
+        page = urlopen(f"http://{cluster.nodes['m0']['metrics']}/metrics").read().decode()
+        return (open_waits, page) if cluster.status()["open_waits"] == open_waits else None
+
+    open_waits, page = wait_until(shown, "the waits stand still")
+    assert open_waits["barrier_wait_s"] == 0
     for kind, words in ("barrier", "at barriers"), ("read", "in reads"):
-        total_s = sum(figures[f"{kind}_wait_s"] for figures in epochs)
+        total_s = sum(figures[f"{kind}_wait_s"] for figures in [*epochs, open_waits])
         assert float(
             re.search(rf"^reshuffle_{kind}_wait_seconds_total (.*)", page, re.M)[1]
         ) == pytest.approx(total_s)

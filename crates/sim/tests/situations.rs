@@ -60,7 +60,7 @@ situations! {
     a_lease_that_was_given_up_for_other_members_stays_revoked_when_the_members_change_back:
         11_220_000_546, "all ranks ask for their epoch again after the members have changed";
     a_wiped_worker_may_hear_what_its_trainers_hold_before_it_hears_of_its_launch:
-        1_750_009_297, "a worker hears what its trainers hold before it hears of its launch";
+        1_750_009_487, "a worker hears what its trainers hold before it hears of its launch";
     a_read_in_an_early_start_does_not_wait_long_behind_other_fetches:
         95_028_415, "a read waits while a long stream goes by", "a read hurries a fetch in an early start";
     a_read_does_not_wait_behind_all_the_ordinary_fetches_of_a_repeated_source:
@@ -82,7 +82,7 @@ situations! {
     a_read_waits_for_a_later_leg_of_its_round:
         300_140_082_054, "the job has no faults", "a read is of a later leg of the round that is arriving";
     a_master_that_completes_anothers_release_goes_on_with_coded_rounds:
-        300_020_001_188, "only the master crashes", "a master goes on with steps after another's release";
+        300_020_001_451, "only the master crashes", "a master goes on with steps after another's release";
     a_read_of_the_next_round_is_not_fetched_while_a_heavy_leg_goes_by:
         300_020_001_188, "only the master crashes", "a read of the next round waits while a heavy leg goes by";
     senders_get_one_head_start_on_a_slow_owner_whose_answers_break:
