@@ -50,6 +50,7 @@ RULES = {
     "all_epochs": "D68 D99",
     "launch_goes_on": "D74 D76",
     "launch_ends": "D74 D79",
+    "right_place": "D232 D233",
     "nothing_left": "D75",
     "same_batches": "G14 P2",
     "streamed_once": "P1 P2 P3",
@@ -635,6 +636,15 @@ class LaunchChecker(Record):
             if it["leads"]:
                 text = f"{it['host']} leads, though no worker remembers the launch and its master is silent"
                 yield "stands_still", it["t"], text
+
+    def check_places(self):
+        for it in self.of["place"]:
+            if it["found"] != it["expected"]:
+                yield (
+                    "right_place",
+                    it["t"],
+                    f"{it['host']} has the worker {it['found']}, not {it['expected']}",
+                )
 
     def check_second_jobs(self):
         for it in self.of["foreign_state"]:

@@ -21,6 +21,7 @@ from checker import load
 from job import ETCD, IP, NAME, WORKERS, Disk, command, etcd_argv, sh, write_corpus
 from reader_jobs import Curator
 from rounds import until
+from store import Store
 
 MACHINES = WORKERS[:5]
 STAGES = ["pack", "bucket"]  # A loop over a `Stream` with this stage.
@@ -68,6 +69,8 @@ class Site:
     def __init__(self, root, settings):
         self.root, self.settings, self.rng = root, settings, random.Random(settings["seed"])
         self.runs, self.hosts, self.launches, self.etcd = {}, [], 0, None
+        # Whether the launch may have more machines than it begins with.
+        self.has_room = True
         self.seed, self.order, self.begins_anew, self.began = settings["seed"], [], False, 0
 
     def __enter__(self):
@@ -81,6 +84,7 @@ class Site:
             sh("reshuffle", "index", *(it for it in self.selection() if it != "--corpus"), *lists)
         self.disks = {host: Disk(self.root / host) for host in MACHINES}
         self.start_etcd()
+        self.store = Store(self.root / "corpus") if self.settings["has_store"] else None
         return self
 
     def __exit__(self, *_):
@@ -91,6 +95,8 @@ class Site:
                 shutil.copy(log, self.root / f"{host}-{log.name}")
             self.disks[host].unmount()
         self.plug_in()
+        if self.store:
+            self.store.close()
         for log in self.root.glob("*.log"):
             for line in log.read_text(errors="replace").splitlines():
                 if "panicked" in line:
@@ -112,7 +118,7 @@ class Site:
 
     def selection(self):
         """The guide asks for a manifest if the corpus may change, and a view needs one."""
-        s, corpus = self.settings, self.root / "corpus"
+        s, corpus = self.settings, "s3://bucket" if self.settings["has_store"] else self.root / "corpus"
         flags = views.sources(corpus, s) or ["--corpus", corpus]
         return (
             flags
@@ -146,7 +152,7 @@ class Site:
         if wipes:
             shutil.rmtree(self.root / "etcd", ignore_errors=True)
 
-    def launch(self, hosts=None, without=None, ranks=None, begins_anew=False):
+    def launch(self, hosts=None, without=None, ranks=None, begins_anew=False, has_room=True):
         """On three or four machines. The first has torchrun's store. It is also the head, unless the launch
         is one that can outlive its head.
         """
@@ -159,7 +165,7 @@ class Site:
         has_a_master = bool(without) and any(argv[1:2] == ["master"] for argv in processes(without).values())
         self.replaces = has_a_master and evicts and is_minority and not self.settings["etcd"]
         self.head = self.hosts[self.settings["is_elastic"] and self.settings["masters"] > 1]
-        self.launches += 1
+        self.launches, self.has_room = self.launches + 1, has_room
         self.ranks = ranks or self.rng.choice([1, 1, 2])
         self.note("launch", hosts=self.hosts, head=self.head, replaces=self.replaces)
         for host in self.rng.sample(self.hosts, len(self.hosts)):
@@ -169,11 +175,14 @@ class Site:
         settings, store = self.settings, self.hosts[0]
         flags = f"--evict-after {EVICT_AFTER_S}s --launch-timeout {LAUNCH_TIMEOUT_S}s"
         flags += "".join(f" --{name} {settings['masters']}" for name in ["masters", "senders", "relays"])
+        if self.store:
+            flags = re.sub(r"--senders \d+", "--senders auto", flags)
         flags += f" --etcd {ETCD}" * settings["etcd"] + f" --head {self.head}" * (self.head != store)
         flags += " --replace" * self.replaces + f" --job {NAME}" * self.is_named()
         flags += " --new-job" * (self.begins_anew and self.is_named())
         if settings["is_elastic"]:
-            place = f"--nnodes 2:5 --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {store}:29400"
+            most = len(MACHINES) if self.has_room else len(self.hosts)
+            place = f"--nnodes 2:{most} --max-restarts 100 --rdzv-backend c10d --rdzv-endpoint {store}:29400"
             # These two put SIGTERM off until a batch ends, so torchrun may need 30 s more to restart them.
             join_s = 60 if settings["framework"] in ("lightning", "transformers") else 30
             place += f" --rdzv-conf last_call_timeout=5,join_timeout={join_s},read_timeout=30"
@@ -224,6 +233,10 @@ class Site:
     def wipe(self, host):
         self.note("fault", what="blank disk", hosts=[host])
         shutil.rmtree(self.disks[host].path / "dir", ignore_errors=True)
+
+    def worker_on(self, host):
+        """The name of the worker that runs there, if one does."""
+        return next((argv[3] for argv in nodes_of("worker", [host]).values()), None)
 
     def has_a_command(self):
         return any(
@@ -375,6 +388,53 @@ def machine_lost(site):
     if site.rng.random() < 0.4:
         site.wipe(host)
     recover(site, host, waits=site.rng.random() < 0.6)
+
+
+def launch_anew(site, has_room):
+    """Returns a machine whose loss the launch outlives, its worker's name, and a blank machine outside it."""
+    site.note("fault", what="SIGKILL", hosts=list(site.runs))
+    send([run.pid for run in site.runs.values()], signal.SIGKILL)
+    site.ends("failure")
+    site.launch(site.rng.sample(MACHINES, 4), has_room=has_room)
+    until(lambda: time.sleep(0.2) or all(map(site.worker_on, site.hosts)), BOUND_S)
+    site.goes_on()
+    host = site.rng.choice([it for it in site.hosts[1:] if it != site.head])
+    [outsider] = set(MACHINES) - set(site.hosts)
+    site.wipe(outsider)
+    return host, site.worker_on(host), outsider
+
+
+def takes_over(site, newcomer, host, name):
+    until(lambda: time.sleep(0.2) or site.worker_on(newcomer), BOUND_S)
+    site.note("place", host=newcomer, expected=name, found=site.worker_on(newcomer))
+    site.hosts[site.hosts.index(host)] = newcomer
+    site.plug_in()
+    site.goes_on()
+
+
+def replaced(site):
+    """A blank machine comes for one that has died silently, in a launch that has room for both."""
+    host, name, newcomer = launch_anew(site, has_room=True)
+    site.cut_power(host)
+    time.sleep(site.rng.uniform(0, 20))
+    site.start(newcomer)
+    takes_over(site, newcomer, host, name)
+
+
+def spare_waits(site):
+    """A spare outwaits the launch's timeout and a short cut, and then takes a lost machine's place."""
+    host, name, spare = launch_anew(site, has_room=False)
+    site.start(spare)
+    time.sleep(LAUNCH_TIMEOUT_S - 10)
+    site.note("fault", what="cut", hosts=[host])
+    site.unplug(host)
+    time.sleep(site.rng.uniform(6, 9.5))
+    site.plug_in()
+    time.sleep(6)
+    site.note("place", host=host, expected=name, found=site.worker_on(host))
+    site.note("place", host=spare, expected=None, found=site.worker_on(spare))
+    site.cut_power(host)
+    takes_over(site, spare, host, name)
 
 
 def lost_at_the_start(site):
@@ -603,6 +663,8 @@ ROUNDS = {
     rank_dies: 1,
     preempted: 2,
     machine_lost: 2,
+    replaced: 1,
+    spare_waits: 1,
     lost_at_the_start: 1,
     stopped: 1,
     one_run_ends: 1,
@@ -622,6 +684,8 @@ ROUNDS = {
 
 
 def suits(play, settings):
+    if play in (replaced, spare_waits):
+        return settings["is_elastic"]
     if play is etcd_stays_down:
         return settings["etcd"]
     if play is standby_missed_the_launch:

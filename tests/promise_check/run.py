@@ -51,7 +51,7 @@ def settings_for(args, rng):
         "discards": rng.random() < 0.7,
         "validation": rng.random() < 0.5,
         "upgrade_from": args.upgrade_from,
-        "is_elastic": rng.random() < 0.4 and args.launches,
+        "is_elastic": (rng.random() < 0.4 or args.elastic) and args.launches,
         "readers": None,
         "rounds": 1,
         "weights": None,
@@ -67,6 +67,8 @@ def settings_for(args, rng):
     settings["bad_rows"] = (args.bad_rows or is_drawn) and not (settings["changes"] or args.upgrade_from)
     is_drawn = random.Random(f"view {settings['seed']}").random() < 0.25
     settings["view"] = (args.view or is_drawn) and not args.upgrade_from
+    settings["has_store"] = args.automatic_senders and args.readers is None and not args.upgrade_from
+    settings["view"] = settings["view"] and not settings["has_store"]
     return settings
 
 
@@ -148,6 +150,10 @@ def main():
         "--members", type=int, default=5, help="5 or more; from 16, a stream may leave slow workers behind"
     )
     parser.add_argument("--launches", action="store_true", help="real trainers under `reshuffle run`")
+    parser.add_argument("--elastic", action="store_true", help="every such launch has --nnodes MIN:MAX")
+    parser.add_argument(
+        "--automatic-senders", action="store_true", help="such launches read a store, with --senders auto"
+    )
     parser.add_argument(
         "--frameworks", nargs="+", choices=launches.FRAMEWORKS, default=launches.FRAMEWORKS, help="for those"
     )
