@@ -30,3 +30,14 @@ All broken members are told at once, if the job can do without all of them. If i
 
 Seeds from 16,000,000,000 break one worker, two, half of them or the corpus, for up to 90 s. Nobody may be told early, or if the job could not spare it, and in a calm job a dead disk must be told.
 The round `breaks_down` of the check of promises does that to real workers.
+
+## Who lets it go
+
+The master knows that the job could do without the worker, but not whether the launcher could do without the machine. So the machine asks the head, which knows the count, the spares and the nodes. It agrees only in an elastic launch that keeps `MIN` machines, counting one spare, and never for itself or for the last master, sender or relay.
+Machines that are asking do not count as staying, so several cannot take the launch below `MIN` together. While the head is silent, the machine stays.
+
+The worker is stopped before the command, since torchrun may take 30 s to stop, and neither an eviction nor a spare can proceed while the old worker is heard.
+
+**Leaving was not enough.** The first version relied on the trainers' word afterwards, and its test removed the worker by hand. Under real torchrun the machine left in time, and the others still stood 130 s later, when the trial ended.
+They were all in `set_epoch`, which is the very condition for telling a machine to leave, and so torch never noticed. The master's machine now removes the worker as an operator would, without `--force`, once it has itself seen `should_leave`, the head says that the machine has left, and the worker is silent.
+An eviction by the master was the alternative. A removal needs no new rule there, and keeps the broken machine out if a scheduler starts it again with the same folder.

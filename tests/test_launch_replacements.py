@@ -1,7 +1,9 @@
 """A newcomer takes the place of a machine that is lost, and of no other."""
 
+import os
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
@@ -132,3 +134,42 @@ def test_after_a_failure_a_spare_awaits_the_next_launch(site, corpus):
         machine.tell("exit 1")
     assert spare.exit_code() == 2
     assert "gave up, at --launch-timeout" in spare.log.read_text()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("case", ["enough stay", "a spare waits", "too few would stay"])
+def test_a_machine_whose_disk_is_dead_leaves_where_the_launch_can_do_without_it(site, corpus, case):
+    def start(host):
+        count = "3:4" if case == "too few would stay" else "2:3"
+        return site.start(host, "--machines", count, "--machine-rank", min("abcd".index(host), 2), **SOON)
+
+    *others, broken = machines = [start(host) for host in "abc"]
+    train(machines, 0, corpus)
+    spares = [start("d")] if case == "a spare waits" else []
+    calls = "pwrite64,pwritev,fsync,fdatasync"
+    fail = ["strace", "-f", "-o", os.devnull, f"--trace={calls}", f"--inject={calls}:error=EIO"]
+    with subprocess.Popen([*fail, "-p", str(broken.nodes()["worker"])], stderr=subprocess.PIPE) as strace:
+        try:
+            assert b"attached" in strace.stderr.readline()
+            for machine in machines:
+                machine.tell(5)
+            wait_until(
+                lambda: is_told_to_leave(others[0]) or broken.process.poll(), "the master has judged it"
+            )
+            if case == "too few would stay":
+                time.sleep(10)
+                assert broken.process.poll() is None
+                return
+            assert broken.exit_code() == 2
+        finally:
+            strace.kill()
+    assert "this machine leaves the launch" in broken.log.read_text()
+    if spares:
+        spares[0].tell(5)
+    parts = [machine.answer() for machine in others + spares]
+    assert sorted(key for part in parts for key, _ in part["samples"]) == sorted(corpus)
+    finish(others + spares)
+
+
+def is_told_to_leave(head):
+    return any(worker["should_leave"] for worker in head.status()["workers"])

@@ -15,7 +15,7 @@
 //! | `room`, `store_warning` | the disk that its worker may need, which mirrors must leave, and the warning if they do not fit |
 //! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
-//! | `masters`, `operator`, `newcomers` | asking the masters, and adding machines that join later |
+//! | `masters`, `operator`, `newcomers`, `leavers` | asking the masters, adding machines that join later, and removing broken ones |
 //! | `stall`, `wait` | ending a launch that cannot go on, or cannot begin |
 //!
 //! What a launch means to the job is in the master's own module of that name.
@@ -29,6 +29,7 @@ pub mod inherited;
 mod job;
 pub mod keeper;
 mod last_launch;
+mod leavers;
 mod manifest;
 mod masters;
 mod meeting;

@@ -22,6 +22,7 @@ use reshuffle_wire::{
 
 use super::{
     Launch,
+    leavers::Leavers,
     masters::{ASK_WITHIN, Asker, Reply},
     newcomers::Newcomers,
     rendezvous::protocol::{LastLaunch, NodeKind, Roll, Start},
@@ -119,6 +120,7 @@ pub struct Operator {
     /// Until it has been told where the launch's masters are.
     etcd: Option<Etcd>,
     newcomers: Newcomers,
+    leavers: Leavers,
     /// The masters have been told of one that is lost, and so must hear if it is back.
     has_excused: bool,
 }
@@ -134,7 +136,14 @@ impl Operator {
         }
         let etcd = launch.args.has_etcd().then(|| launch.args.etcd_of(start.job.id)).transpose()?;
         let newcomers = Newcomers::new(launch.place.machines);
-        Ok(Self { launch: record, security, etcd, newcomers, has_excused: false })
+        Ok(Self {
+            launch: record,
+            security,
+            etcd,
+            newcomers,
+            leavers: Leavers::default(),
+            has_excused: false,
+        })
     }
 
     fn look(&mut self, roll: &Roll) -> Option<Status> {
@@ -144,7 +153,8 @@ impl Operator {
         }
         let status = self.launch.ask_leader(&self.security, &ToMaster::AskStatus)?;
         self.etcd.take_if(|etcd| etcd.note_masters(self.launch.id, &self.launch.masters).is_ok());
-        if let Some(request) = self.newcomers.request(&status, roll)
+        let removal = self.leavers.request(&status, roll);
+        if let Some(request) = self.newcomers.request(&status, roll).or(removal)
             && let Some(changed) = self.launch.ask_leader(&self.security, &request)
         {
             self.newcomers.note_committed(&request);

@@ -64,6 +64,9 @@ pub struct Session<'a> {
     situation: Situation,
     /// What the masters have said, on the head's machine.
     outsiders: Outsiders,
+    /// Why the leading master has last said that this machine should leave, and whether the head has agreed.
+    cause_to_leave: Option<String>,
+    is_leaving: bool,
     stalls: Stalls,
     fence: Option<Fence>,
     /// When this process was last told to stop.
@@ -118,6 +121,8 @@ impl<'a> Session<'a> {
             lookout: Signals::kept_from_threads(|| Lookout::start(launch, start))?,
             situation: Situation { is_rejoining: launch.place.machines.is_fixed(), ..Situation::default() },
             outsiders: Outsiders::default(),
+            cause_to_leave: None,
+            is_leaving: false,
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
             signalled_at: None,
@@ -140,9 +145,9 @@ impl<'a> Session<'a> {
         self.signalled_at.is_some()
     }
 
-    /// Whether the others have done without this machine, and will evict it again if it fails.
+    /// Whether the others can do without this machine, and will evict it if it fails.
     pub fn is_dispensable(&self) -> bool {
-        self.has_begun() && self.situation.is_rejoining
+        self.is_leaving || self.has_begun() && self.situation.is_rejoining
     }
 
     /// Waits until the command may start. Returns an exit code if a signal comes first.
@@ -280,6 +285,14 @@ impl<'a> Session<'a> {
     fn tend(&mut self) -> Result<()> {
         match self.attendee.next() {
             Some(FromHead::Abort(line)) => bail!(line),
+            Some(FromHead::MayLeave) => {
+                let cause =
+                    self.cause_to_leave.as_ref().context("the head dismisses this machine unasked")?;
+                // The command may take long to stop, and the others go on only once the worker is silent.
+                self.nodes.stop(Role::Worker);
+                self.is_leaving = true;
+                bail!("this machine leaves the launch, which goes on without it: {cause}")
+            }
             None if self.start.needs_the_head => {
                 ensure!(!self.attendee.is_head_gone(), "the master's machine has left the launch");
                 let is_lost = self.attendee.silence() >= self.launch.args.launch_timeout;
@@ -314,6 +327,11 @@ impl<'a> Session<'a> {
         if self.start.is_head {
             self.outsiders.update(&reports);
             self.attendee.report_outsiders(self.outsiders.clone());
+        }
+        let cause = reports.iter().filter(|it| it.leads).find_map(|it| it.should_leave.clone());
+        if self.start.lets_machines_leave && (cause.is_some() || self.cause_to_leave.is_some()) {
+            self.attendee.set_asks_to_leave(cause.is_some());
+            self.cause_to_leave = cause.or(self.cause_to_leave.take());
         }
         if let Some(report) = reports.iter().find(|report| report.leads) {
             if report.is_check_wanted {

@@ -59,6 +59,7 @@ impl Attendee {
             needs_the_head: true,
             stage: Stage::Waiting,
             outsiders: None,
+            asks_to_leave: None,
             new_reports,
             pass_on,
             link: None,
@@ -105,6 +106,11 @@ impl Attendee {
     /// Only for the head's own machine.
     pub fn report_outsiders(&self, workers: Outsiders) {
         _ = self.reports.send(ToHead::Outsiders(workers));
+    }
+
+    /// Only for a head that lets machines leave.
+    pub fn set_asks_to_leave(&self, asks: bool) {
+        _ = self.reports.send(ToHead::AsksToLeave(asks));
     }
 
     /// Waits a moment for the head's next word.
@@ -190,6 +196,7 @@ struct HeadLink {
     needs_the_head: bool,
     stage: Stage,
     outsiders: Option<Outsiders>,
+    asks_to_leave: Option<bool>,
     new_reports: Receiver<ToHead>,
     pass_on: Sender<FromHead>,
     link: Option<LinkId>,
@@ -255,6 +262,7 @@ impl Machine for HeadLink {
                 Ok(ToHead::Report(stage)) if stage == self.stage => continue,
                 Ok(ToHead::Report(stage)) => (self.stage, self.heartbeat_at) = (stage, now),
                 Ok(ToHead::Outsiders(workers)) => self.outsiders = Some(workers),
+                Ok(ToHead::AsksToLeave(asks)) => self.asks_to_leave = Some(asks),
                 Err(TryRecvError::Disconnected) => out.fail("this machine has left"),
                 Ok(ToHead::Arrive(..)) | Err(TryRecvError::Empty) => {}
             }
@@ -271,6 +279,9 @@ impl Machine for HeadLink {
         if let Some(link) = self.link.filter(|_| now >= self.heartbeat_at) {
             if let Some(workers) = &self.outsiders {
                 out.send(link, &ToHead::Outsiders(workers.clone()));
+            }
+            if let Some(asks) = self.asks_to_leave {
+                out.send(link, &ToHead::AsksToLeave(asks));
             }
             out.send(link, &ToHead::Report(self.stage.clone()));
             self.heartbeat_at = now + HEARTBEAT_EVERY;

@@ -32,6 +32,8 @@ pub struct Caller {
     pub stage_since: Time,
     /// It has at some time reported [`Stage::LacksManifest`].
     pub lacks_manifest: bool,
+    /// As in [`ToHead::AsksToLeave`].
+    pub asks_to_leave: bool,
     /// It has the manifests of its last job, and has found that the line gives that up.
     pub gave_up: Option<Job>,
     /// Of its arrival, and of its last report.

@@ -367,6 +367,7 @@ fn participants(
             joining: None,
             succeeds_another: false,
             returns: false,
+            lets_machines_leave: !arrivals[0].settings.machines.is_fixed(),
             began_with_replace: arrivals[0].replaces,
             takes_over_from,
         };
@@ -392,6 +393,7 @@ impl Machine for Head {
                     stage: Stage::Waiting,
                     stage_since: now,
                     lacks_manifest: false,
+                    asks_to_leave: false,
                     gave_up: None,
                     bytes: [body.len(), 0],
                     arrived_at: now,
@@ -419,6 +421,7 @@ impl Machine for Head {
                     running.set_outsiders(workers);
                 }
             }
+            (Ok(ToHead::AsksToLeave(asks)), Some(caller)) => caller.asks_to_leave = asks,
             (outcome, _) => {
                 // A machine of another version reads ours from any answer.
                 if let Err(DecodeError::OtherVersion(_)) = outcome {

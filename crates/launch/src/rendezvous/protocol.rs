@@ -31,6 +31,9 @@ pub enum ToHead {
     Report(Stage),
     /// From the head's own machine: what the masters say of the other machines.
     Outsiders(Outsiders),
+    /// Whether the leading master says that this machine is broken, and holds the job up. Only for a head that
+    /// [lets machines leave](Start::lets_machines_leave).
+    AsksToLeave(bool),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -78,6 +81,8 @@ pub enum FromHead {
     Start(Box<Start>),
     /// Only to the machines that have a master, which act as the operator.
     Roll(Roll),
+    /// The launch can do without this machine, which has asked to leave.
+    MayLeave,
     /// Nobody needs this machine any more.
     Over,
     /// Comes before the last word, if no machine can go on after that.
@@ -382,6 +387,9 @@ pub struct Start {
     /// It has been a member in this elastic launch, so it stays out if an operator has removed it.
     #[serde(default)]
     pub returns: bool,
+    /// The launch is elastic, and its head understands [`ToHead::AsksToLeave`].
+    #[serde(default)]
+    pub lets_machines_leave: bool,
     /// The head's line has `--replace`.
     #[serde(default)]
     pub began_with_replace: bool,
@@ -416,6 +424,9 @@ pub struct Roll {
     pub silent: Vec<String>,
     /// Their commands have been told to stop, and may be saving.
     pub stopping: Vec<String>,
+    /// They have asked to leave, have left, and have no successor.
+    #[serde(default)]
+    pub left_broken: Vec<String>,
     /// The masters whose machines' places were taken by machines that do not run them, by their numbers.
     pub lost_masters: Vec<usize>,
     /// Where other machines reach the head, once any has.

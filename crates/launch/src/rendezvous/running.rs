@@ -19,6 +19,8 @@ const GONE_WITHOUT_LINK_FOR: Duration = Duration::from_secs(3);
 const KEEPS_ITS_PLACE_FOR: Duration = Duration::from_secs(10);
 /// A silence outlasts its cut, by the time since the last heartbeat and the time to dial again.
 const SILENCE_OUTLASTS_A_CUT_BY: Duration = Duration::from_secs(2);
+/// The masters' machines must first have seen that a broken machine should leave, or they would not remove its worker.
+const MAY_LEAVE_AFTER: Duration = Duration::from_secs(2);
 
 /// How long a machine may be silent.
 #[derive(Clone, Copy)]
@@ -61,6 +63,7 @@ pub struct Participant {
     /// [`Stage::Stopping`] and [`Stage::Stopped`] count as [`Stage::Running`], and are kept in `stop`.
     stage: Stage,
     stop: Option<Stage>,
+    asks_to_leave_since: Option<Time>,
     heard_at: Time,
     /// When it last had a link, and that link if it still has.
     linked_at: Time,
@@ -79,6 +82,7 @@ impl Participant {
             has_begun: false,
             stage: Stage::Running,
             stop: None,
+            asks_to_leave_since: None,
             heard_at: now,
             linked_at: now,
             link: None,
@@ -171,6 +175,7 @@ impl Running {
             let spares = newcomers.iter().filter(|(_, it)| has_succeeded && it.is_a_spare());
             return Some(to_machines.chain(spares.map(|(link, _)| (*link, FromHead::Over))).collect());
         }
+        let has_a_spare = newcomers.iter().any(|(_, it)| it.is_a_spare() && now < it.heard_at + SILENT_AFTER);
         for (link, caller) in newcomers {
             if caller.has_started() {
                 answers.push((link, FromHead::Abort("another machine has taken this one's place".into())));
@@ -191,7 +196,9 @@ impl Running {
         for (link, caller) in callers {
             let machine = self.machines.get(&caller.arrival.incarnation);
             answers.extend(
-                machine.and_then(|machine| self.answer(now, machine, caller)).map(|answer| (*link, answer)),
+                machine
+                    .and_then(|machine| self.answer(now, machine, caller, has_a_spare))
+                    .map(|answer| (*link, answer)),
             );
         }
         None
@@ -218,6 +225,8 @@ impl Running {
                 continue;
             };
             (machine.link, machine.linked_at, machine.heard_at) = (Some(link), now, caller.heard_at);
+            machine.asks_to_leave_since =
+                caller.asks_to_leave.then(|| machine.asks_to_leave_since.unwrap_or(now));
             machine.stop =
                 matches!(caller.stage, Stage::Stopping | Stage::Stopped).then(|| caller.stage.clone());
             machine.has_begun |= machine.stop.is_some()
@@ -244,15 +253,38 @@ impl Running {
         others
     }
 
-    fn answer(&self, now: Time, machine: &Participant, caller: &Caller) -> Option<FromHead> {
+    fn answer(
+        &self,
+        now: Time,
+        machine: &Participant,
+        caller: &Caller,
+        has_a_spare: bool,
+    ) -> Option<FromHead> {
         match machine.stage {
             _ if !caller.has_started() => Some(FromHead::Start(Box::new(machine.start.clone()))),
             Stage::Left | Stage::Broken(_) => Some(FromHead::Over),
             // Its launcher should learn of the failure at once. Senders can stand in for its worker.
             Stage::Failed if !self.serves_others(now, machine) => Some(FromHead::Over),
+            _ if machine.asks_to_leave_since.is_some_and(|since| now >= since + MAY_LEAVE_AFTER)
+                && self.can_do_without(now, machine, has_a_spare) =>
+            {
+                Some(FromHead::MayLeave)
+            }
             _ if machine.start.roles.has(NodeKind::Master) => Some(FromHead::Roll(self.roll(now))),
             _ => None,
         }
+    }
+
+    /// Whether the launcher would still have enough machines, and the job a node of each kind.
+    fn can_do_without(&self, now: Time, machine: &Participant, has_a_spare: bool) -> bool {
+        let staying =
+            || self.machines.values().filter(|it| it.asks_to_leave_since.is_none() && !it.is_absent(now));
+        let training = staying()
+            .filter(|it| it.stage == Stage::Running && !self.outsiders.all.contains(&it.start.worker));
+        let is_run_elsewhere = |(kind, _): &(NodeKind, usize)| staying().any(|it| it.start.roles.has(*kind));
+        machine.incarnation != self.own
+            && training.count() + usize::from(has_a_spare) >= self.settings.machines.min
+            && machine.start.roles.0.iter().all(is_run_elsewhere)
     }
 
     /// Whether the machine has any node besides its worker and an automatic sender.
@@ -295,7 +327,10 @@ impl Running {
             |it: &Participant| it.start.beside_masters.iter().position(|name| *name == it.start.worker);
         let stopping =
             self.machines.values().filter(|it| it.stop == Some(Stage::Stopping) && !it.is_absent(now));
+        let left_broken =
+            self.machines.values().filter(|it| it.asks_to_leave_since.is_some() && it.stage == Stage::Left);
         Roll {
+            left_broken: left_broken.map(|machine| machine.start.worker.clone()).collect(),
             stopping: stopping.map(|machine| machine.start.worker.clone()).collect(),
             joined: joined.filter_map(joining).collect(),
             ended: self

@@ -456,3 +456,41 @@ fn a_spare_that_has_fallen_silent_takes_no_place() {
     meeting.pass(10, &[0, 1, 4], &Stage::Running);
     assert_eq!((meeting.start_of(3), meeting.start_of(4).unwrap().worker), (None, "w2".into()));
 }
+
+#[test]
+fn a_broken_machine_may_leave_only_if_enough_stay_and_it_is_not_the_head() {
+    let cases =
+        [("2:3", 2, false, true), ("2:3", 0, false, false), ("3:4", 2, false, false), ("3:4", 2, true, true)];
+    for (machines, broken, has_a_spare, may_leave) in cases {
+        let (mut meeting, last) = (Meeting::new(machines), if has_a_spare { 3 } else { 2 });
+        let all = Vec::from_iter(0..=last);
+        all.iter().for_each(|&machine| meeting.arrive(machine));
+        meeting.pass(LAST_CALL.as_secs() + 2, &all, &prepared(last));
+        meeting.pass(1, &all, &Stage::Running);
+        if has_a_spare {
+            meeting.arrive(4);
+            meeting.pass(2, &all, &Stage::Running);
+            // This leaves two others, and the spare.
+            meeting.say(3, &ToHead::AsksToLeave(true));
+        }
+        meeting.say(broken, &ToHead::AsksToLeave(true));
+        meeting.pass(3, &all, &Stage::Running);
+        assert_eq!(
+            meeting.last_word_to(broken) == Some(FromHead::MayLeave),
+            may_leave,
+            "{machines} {broken}"
+        );
+    }
+}
+
+#[test]
+fn the_machine_of_the_last_master_may_not_leave() {
+    let with_a_workers_credentials = Arrival { may_run: Vec::new(), ..arrival(0, "2:3") };
+    let mut meeting = Meeting::headed_by("2:3", &with_a_workers_credentials);
+    meeting.say(0, &ToHead::Arrive(with_a_workers_credentials.into(), None));
+    (1..3).for_each(|machine| meeting.arrive(machine));
+    meeting.pass(2, &[0, 1, 2], &prepared(2));
+    meeting.say(1, &ToHead::AsksToLeave(true));
+    meeting.pass(5, &[0, 1, 2], &Stage::Running);
+    assert!(meeting.start_of(1).unwrap().roles.has(NodeKind::Master));
+}
