@@ -41,3 +41,4 @@ The worker is stopped before the command, since torchrun may take 30 s to stop, 
 **Leaving was not enough.** The first version relied on the trainers' word afterwards, and its test removed the worker by hand. Under real torchrun the machine left in time, and the others still stood 130 s later, when the trial ended.
 They were all in `set_epoch`, which is the very condition for telling a machine to leave, and so torch never noticed. The master's machine now removes the worker as an operator would, without `--force`, once it has itself seen `should_leave`, the head says that the machine has left, and the worker is silent.
 An eviction by the master was the alternative. A removal needs no new rule there, and keeps the broken machine out if a scheduler starts it again with the same folder.
+With it, the next batch came 107 s after the disk died, and 0.1 s after torch's new process group. That is one run on a shared machine, and includes torchrun's last call of 30 s.

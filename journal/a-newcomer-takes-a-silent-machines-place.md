@@ -42,6 +42,8 @@ The machine was shared, and these are single runs.
 | Three masters, and a replacement comes 7 s after a standby's machine died | 15 to 20 s (the study) | 6.3 s, of which 5 are the rest of the 12 |
 | A cut of 9.5 s, both ways or one way, or `run` alone paused for 14 s, beside a spare | displaced in all three | kept |
 
+Under real torchrun, after a silent death, a spare brought the next batch after 20.1 s, and a replacement that came 15 s late below `MAX` after 53.9 s. In both, that was 0.1 s after torch's process group was up.
+
 ## Spares
 
 A machine beyond `MAX` waited "for the next launch", and gave up at `--launch-timeout`. The head now tells it that it is a spare, and its timeout does not run while the head says so.

@@ -470,6 +470,7 @@ fn a_broken_machine_may_leave_only_if_enough_stay_and_it_is_not_the_head() {
         if has_a_spare {
             meeting.arrive(4);
             meeting.pass(2, &all, &Stage::Running);
+            meeting.say(4, &ToHead::Report(Stage::Spare));
             // This leaves two others, and the spare.
             meeting.say(3, &ToHead::AsksToLeave(true));
         }
