@@ -31,3 +31,12 @@ It also showed a limit. A sample that the lost worker had for two epochs in a ro
 | 8 shrink to 7 | | 0.04 | | |
 
 A replacement that starts at once also waits 3 s for the master to give up the silent holder of its name, or 10 s with credentials. That is now nearly all of the loss.
+
+**A cost that is still open.** With tiny samples the first batch comes later than before. In `benchmarks/replaced_machine.py --transport peers --slice-samples 500000` (4 workers, 200 bytes a sample, the first epoch, no cap), it came 2 to 3 s after the
+slice was handed over, against 0.1 s in 0.4.0. A quarter of that slice has no other copy. The likely cause is that what senders supply for the first reads queues behind all that peers have sent, since blocks reach the disk in order. Three tries, on a busy machine:
+
+- Fetching at once what no peer has, without waiting for the next list: no change. It was kept.
+- Pausing the exchange during a refill: 5 s.
+- That, and copying only as far ahead as reads go: about 1 s, but the tenth batch was no sooner.
+
+The last two were dropped. A bound on the samples in flight, and not only on their bytes, has yet to be tried.
