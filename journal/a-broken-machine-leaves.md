@@ -35,8 +35,6 @@ One seed showed a limit. Three of five workers were cut off, but two of those ha
 
 Of 60 seeds, 7 catch a master that tells a machine which the job cannot spare, 19 one that tells it after 5 s, and 1 a worker that reports no breakdown. The check of promises catches the second too.
 
-The round `breaks_down` of the check of promises does that to real workers.
-
 ## Who lets it go
 
 The master knows that the job could do without the worker, but not whether the launcher could do without the machine. So the machine asks the head, which knows the count, the spares and the nodes. It agrees only in an elastic launch that keeps `MIN` machines, counting one spare, and never for itself or for the last master, sender or relay.
