@@ -27,10 +27,11 @@ Whether a missing mirror is worth making depends on the goal, so the sender says
 
 | goal | a read that finds no mirror |
 |---|---|
-| a coded stream, a round, or a first pass in the order of ids | begins the download, and waits for as long as bytes come at least every 10 s |
+| a coded stream, a round, or a first pass in the order of ids | begins the download, and waits for as long as bytes come at least every 60 s |
 | an early start of a job that will need the store again | begins the download, and reads the store meanwhile. This may read it twice |
 | under `peers`: a pass in file order, an early start, or fetches | reads the store. A few fetches would otherwise download every shard |
 
+The wait was 10 s at first. A test whose store serves one request at a time then starved a sender for that long, and its single reads swamped the store. A slow store is no better at single samples than at ranges.
 The asker decides, not the holder, which may not have the goal yet. A download waits out throttling and outages within its range, so it never begins again from the start.
 Askers used to spare a holder for 5 s once it had lacked all mirrors of one request. With partial mirrors that sent reads of mirrored files to the store, so it now holds only for loose objects.
 
@@ -39,6 +40,17 @@ A fault test found that a sender which is killed as it downloads leaves its draf
 ## What it gains by itself
 
 `tests/test_store_passes.py` holds a job on four disks of 4.9 slices to 1.05 passes and 0.3 requests a MB, under `relay` and `peers`, with and without a manifest.
+
+`benchmarks/cold_start` ran three epochs under `relay`, with a manifest, four senders, 300 MB of 16 KB samples and disks of 4.9 slices. These are three runs in turn on a busy, shared machine.
+
+| | passes over the store | requests a MB | end of epoch 0 |
+|---|---|---|---|
+| 0.4.0 | 2.26, 2.05, 2.35 | 86, 75, 87 | 15.5, 15.3, 15.3 s |
+| now | 1.00, 1.00, 1.00 | 0.12, 0.12, 0.12 | 16.1, 15.1, 15.8 s |
+
+It gains no time here, and may lose a little: the one relay's port is the limit, and the stream now waits for the download.
+
+A run with a download of 35 s and `--launch-timeout 20s` was ended by `run`, since nothing reached the workers meanwhile. Bytes that senders get from the store now count as progress there.
 
 ## What is left
 

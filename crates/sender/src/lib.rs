@@ -417,7 +417,7 @@ impl Sender {
     /// Gives the transport all that it has room for, with the stream and the fetches taking turns.
     fn send(&mut self, now: Time, out: &mut Outbox) {
         // In an early start trainers wait for what is fetched just as they do for the stream.
-        let stream_share = if self.stream.is_in_reading_order() { 1 } else { STREAM_BYTES_PER_FETCH_BYTE };
+        let stream_share = if self.stream.starts_early() { 1 } else { STREAM_BYTES_PER_FETCH_BYTE };
         loop {
             // A read does not pay for a fetch that nobody waited for.
             let is_urgent = self.fetches.urgent_is_next();
@@ -480,7 +480,7 @@ impl Sender {
             waits_for_a_plan: self.stream.waits_for_a_plan(),
             store: (self.store_traffic)(),
             memory_bytes: Some(self.memory.bytes),
-            file_order: self.surveyor.line_up().map(|line_up| line_up.offer.clone()),
+            file_order: self.surveyor.line_up().map(|line_up| line_up.offer.clone().into()),
             mtu: self.transport.mtu(),
             erasure: (self.spec.as_ref().filter(|spec| erasure::is_due_by(spec, self.goal_serial)))
                 .map(|spec| (self.eraser)(spec, self.goal_serial)),
