@@ -57,3 +57,4 @@ A run with a download of 35 s and `--launch-timeout 20s` was ended by `run`, sin
 - Shares are dealt by bytes and not by room. A sender with a smaller disk than the others mirrors less, though they may have room to spare.
 - Loose objects are mirrored only by indexing. With a manifest, coded epochs read them from the store.
 - A lost sender's share is downloaded by the others only if they have room for it.
+- No job has been run to its end through a download of over 25 s, after which readers report that they wait. One try on ports of 3 Mbit/s was at 66% when it was stopped after 240 s. The master lost sight of workers several times in it, perhaps because the ports were full. We did not find the cause, and did not try 0.4.0 there.
