@@ -723,3 +723,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The cold start, against WebDataset](the-cold-start.md)
 - [A slow disk among peers](a-slow-disk.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
+- [Waits as they happen](waits-as-they-happen.md)
