@@ -29,6 +29,8 @@ macro_rules! situations {
 }
 
 situations! {
+    a_sample_is_written_by_the_lane_that_receives_it:
+        2_970_000_850, "a sample that has landed is put";
     the_samples_of_an_overruled_addition_leave_room_for_the_rest_of_an_epoch:
         400_390_060_324, "a worker drops the samples of an overruled addition";
     samples_that_are_dropped_before_any_release_leave_the_disks_at_once:
