@@ -724,3 +724,6 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A slow disk among peers](a-slow-disk.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
 - [Waits as they happen](waits-as-they-happen.md)
+- [Direct writes](direct-writes.md)
+- [Lanes](lanes.md)
+- [Reading ahead for peers, and padded writes](reading-ahead-for-peers-and-padded-writes.md)
