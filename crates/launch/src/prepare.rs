@@ -102,6 +102,9 @@ impl Launch {
         if found.is_an_automatic_sender && !start.roles.has(NodeKind::Sender) {
             warn_of_withdrawal("it has not indexed the same corpus as the master's machine in time");
         }
+        if start.roles.has_first_master() {
+            self.tell_of_few_senders(&start);
+        }
         self.folder.check_is_ours_alone()?;
         let clearing = self.folder.clearing_for(&self.args.request(), &start)?;
         let record = self.record_of(&start);
@@ -143,6 +146,17 @@ impl Launch {
         self.take_on(&offered, &mut start);
         let unkept = found.unkept.filter(|_| start.roles.reads_the_corpus());
         Ok(Some((start, clearing, unkept)))
+    }
+
+    fn tell_of_few_senders(&self, start: &Start) {
+        let (settings, machines) = (self.settings(), start.members.names().len());
+        let senders = start.senders.iter().filter(|it| it.port() != 0).count().max(1);
+        if settings.automatic_senders > 0 && senders < settings.most_senders().min(machines) {
+            logging::notice(&format!(
+                "the store is read by {senders} of {machines} machines. The others cannot read it, have far less room in \
+                 --staging, or did not read it when this job began. --senders N chooses the number"
+            ));
+        }
     }
 
     /// Adds to the roles of a machine that has come late those of the `offered` ones that it can fill.
@@ -378,6 +392,12 @@ impl Launch {
             if let Some(awaited) = add_job_in_etcd(&mut known, is_unknown)? {
                 return Ok(Readiness::Awaits(awaited));
             }
+            let is_only_in_etcd = is_unknown && known.jobs.len() > stored.jobs.len();
+            ensure!(
+                !(is_only_in_etcd && self.args.manifest.is_none() && !self.args.new_job)
+                    || !self.settings().has_an_automatic_sender(&roles),
+                "the job resumes with no --manifest, so this machine would have to index all of the corpus"
+            );
             check_settings(&request, &known.jobs)?;
             let sharing = self.sharing(preparation, meeting)?;
             let (round, has_a_stand_in) = (Some(*round), preparation.has_a_stand_in);

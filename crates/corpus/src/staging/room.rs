@@ -50,6 +50,19 @@ pub fn mirror_beside(worker: impl Fn(&fs::File) -> WorkerRoom + Send + Sync + 's
     _ = WORKER.set(Box::new(worker));
 }
 
+/// The bytes that a sender's copies could take under this `--staging`. The folder need not exist.
+pub fn room_for_copies(root: &Path) -> u64 {
+    MirrorRoom::under(root).bytes_left()
+}
+
+/// The disk's counts, and the worker's room if that is known. The worker may reserve or free much at any moment, so it is
+/// asked before and after the counts. Those bytes would otherwise count both as taken and as lacking.
+fn look_at(disk: &fs::File) -> Option<(StatVfs, Option<WorkerRoom>)> {
+    let ask = || WORKER.get().map(|ask| ask(disk));
+    let (before, counts, after) = (ask(), fstatvfs(disk).ok()?, ask());
+    Some((counts, before.into_iter().chain(after).min_by_key(|it| it.lacking_bytes)))
+}
+
 /// Watches the disk of one `--staging` for the worker.
 pub struct RoomKeeper {
     root: PathBuf,
@@ -65,8 +78,9 @@ impl RoomKeeper {
 
     /// Deletes mirrors if the disk is short of what the worker may need. Returns their bytes.
     pub fn make_way(&mut self) -> u64 {
-        let Some((disk, ask)) = fs::File::open(&self.root).ok().zip(WORKER.get()) else { return 0 };
-        let (Some(free), worker) = (free_bytes(&disk), ask(&disk)) else { return 0 };
+        let Ok(disk) = fs::File::open(&self.root) else { return 0 };
+        let look = || look_at(&disk).and_then(|(it, worker)| Some((it.f_bavail * it.f_frsize, worker?)));
+        let Some((free, worker)) = look() else { return 0 };
         let is_short_of = |bytes: u64| free < worker.lacking_bytes.saturating_add(bytes);
         let stands = |(at, least): (Instant, Option<u64>)| {
             at.elapsed() < MEASURE_AGAIN_AFTER && !least.is_some_and(is_short_of)
@@ -77,7 +91,7 @@ impl RoomKeeper {
         for folder in entries(&self.root).filter(|it| is_ours(it)) {
             StagingFolder::new(&folder).free_abandoned_room();
         }
-        let (free, mirrors) = (free_bytes(&disk).unwrap_or(free), Mirrors::under(&self.root));
+        let (mirrors, Some((free, worker))) = (Mirrors::under(&self.root), look()) else { return 0 };
         let is_short_of = |bytes: u64| free < worker.lacking_bytes.saturating_add(bytes);
         let margin = (free + mirrors.bytes + worker.held_bytes) / BYTES_A_FREE_BYTE;
         let (is_short, has_none) = (is_short_of(margin / 2), mirrors.bytes == 0);
@@ -151,18 +165,19 @@ impl MirrorRoom {
     fn look<T>(&self, judge: impl FnOnce(&StatVfs, u64, &mut Vec<Mirror>) -> T) -> Option<T> {
         let disk =
             std::path::absolute(&self.root).ok()?.ancestors().find_map(|it| fs::File::open(it).ok())?;
-        let (worker, mut measured) = (WORKER.get().map(|ask| ask(&disk)), self.measured.lock().unwrap());
+        let mut measured = self.measured.lock().unwrap();
+        let (counts, worker) = look_at(&disk)?;
         measured.take_if(|it| it.at.elapsed() >= MEASURE_AGAIN_AFTER);
         let measured = measured.get_or_insert_with(|| {
             let Mirrors { bytes, idle, .. } = Mirrors::under(&self.root);
-            let others = free_bytes(&disk).unwrap_or(0) + worker.map_or(0, |it| it.held_bytes);
+            let others = counts.f_bavail * counts.f_frsize + worker.map_or(0, |it| it.held_bytes);
             Measured { at: Instant::now(), bytes: bytes + others, idle }
         });
         let spared = match worker {
             Some(worker) => worker.lacking_bytes.saturating_add(measured.bytes / BYTES_A_FREE_BYTE),
             None => measured.bytes - measured.bytes / BYTES_A_MIRRORED_BYTE,
         };
-        Some(judge(&fstatvfs(&disk).ok()?, spared, &mut measured.idle))
+        Some(judge(&counts, spared, &mut measured.idle))
     }
 }
 

@@ -11,6 +11,7 @@ use reshuffle_node::names::some_of;
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::{control::LaunchId, record::JobRecord};
 
+use super::automatic;
 use super::protocol::{
     Arrival, EarlierJob, LastLaunch, NodeKind, Recorded, Released, Rival, Roles, Settings,
 };
@@ -49,6 +50,8 @@ pub fn roles(
                 && !roles[at].has(NodeKind::Sender)
         }));
         able.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
+        let first = (0..machines.len()).find(|&at| roles[at].has(NodeKind::Sender));
+        let able = automatic::choose(machines, settings, first, able);
         for (number, at) in (settings.senders..settings.most_senders()).zip(able) {
             roles[at].0.push((NodeKind::Sender, number));
         }
