@@ -20,15 +20,39 @@ ROW_BYTES = 8192
 TOKENS = ("--format", "tokens", "--window", ROW_BYTES // 2, "--token-bytes", 2)
 
 
+class Port:
+    """The replies that it carries share its rate."""
+
+    PIECE_BYTES = 16 << 10
+
+    def __init__(self, bytes_per_second):
+        self.bytes_per_second, self.lock, self.free_at = bytes_per_second, threading.Lock(), 0
+
+    def carry(self, request):
+        write = request.wfile.write
+
+        def trickle(data):
+            for at in range(0, len(data), self.PIECE_BYTES):
+                piece, now = data[at : at + self.PIECE_BYTES], time.monotonic()
+                with self.lock:
+                    self.free_at = due = max(self.free_at, now - 0.1) + len(piece) / self.bytes_per_second
+                time.sleep(max(0, due - now))
+                write(piece)
+
+        request.wfile.write = trickle
+
+
 class Counts:
     """Counts every request that is served, and the bytes that ranges ask for.
 
     `delay` gives the seconds for which a range waits, and `answer` may give a reply in place of the store's.
+    `pace` may give a `Port` through which a range's bytes trickle.
     """
 
     def __init__(self):
         self.lock, self.requests, self.bytes, self.waiting, self.most_waiting = threading.Lock(), 0, 0, 0, 0
         self.delay, self.answer = lambda _request, _bytes: 0, lambda _request: None
+        self.pace = lambda _request: None
 
     def __call__(self, request):
         if answer := self.answer(request):
@@ -41,6 +65,8 @@ class Counts:
         time.sleep(self.delay(request, asked) if asked else 0)
         with self.lock:
             self.waiting -= 1
+        if asked > 1 and (port := self.pace(request)):
+            port.carry(request)
         return None
 
     def clear(self):

@@ -10,8 +10,9 @@ import time
 
 import pytest
 
+import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until
-from counted_bucket import counted_bucket, random_rows, tar_of
+from counted_bucket import SHARD_OF, TOKENS, counted_bucket, random_rows, tar_of, write_shards
 from launches import finish, train
 from test_shares import small_disk  # noqa: F401
 
@@ -35,17 +36,29 @@ class Job:
             entries = (shard[at : at + 512 + ROW_BYTES] for at in range(0, len(shard), 512 + ROW_BYTES))
             self.samples |= {f"{number}.tar/{name}": next(entries) for name in range(len(rows))}
         self.bytes = sum(map(len, objects.values()))
-        self.slice_bytes = self.bytes / len(HOSTS)
+        self.slice_bytes, self.format = self.bytes / len(HOSTS), ()
+
+    def use_shards(self, ending, megabytes=MEGABYTES):
+        """Replaces the shards. Their samples are as `reshuffle.open` gives them."""
+        (folder := self.site.folder / "shards").mkdir()
+        self.objects.clear()
+        self.objects |= write_shards(folder, ending, megabytes)
+        self.bytes = sum(map(len, self.objects.values()))
+        self.slice_bytes, self.format = self.bytes / len(HOSTS), TOKENS if ending == "bin" else ()
+        flags = {flag[2:].replace("-", "_"): value for flag, value in zip(self.format[::2], self.format[1::2], strict=True)}
+        with reshuffle.open(folder, **flags) as corpus:
+            self.samples = dict(corpus.items())
 
     def manifest(self):
         flags = ["--manifest", self.site.folder / "manifest"]
-        subprocess.run(["reshuffle", "index", "s3://bucket", "--no-staging", *flags], check=True)
+        subprocess.run(["reshuffle", "index", "s3://bucket", "--no-staging", *map(str, self.format), *flags], check=True)
         self.store.clear()
         return flags
 
     def launch(self, *flags, slices=4.9, hosts=HOSTS):
         """Each machine's key to the store is its name."""
-        self.machines = []
+        # Under `auto` each machine first lists the store and reads one byte, however large the corpus.
+        self.machines, self.probes = [], 2 * len(hosts) if "auto" in flags else 0
         for rank, host in enumerate(hosts):
             if not (disk := self.site.folder / host).exists():
                 self.mount(disk, slices * self.slice_bytes)
@@ -56,7 +69,7 @@ class Job:
                 "AWS_SKIP_SIGNATURE": "false",
             }
             own = {"XDG_CACHE_HOME": disk / "cache", "RESHUFFLE_CORPUS": "s3://bucket"}
-            self.machines.append(self.site.start(host, *flags, **place, **keys, **own))
+            self.machines.append(self.site.start(host, *self.format, *flags, **place, **keys, **own))
 
     def train(self, *epochs):
         for epoch in epochs:
@@ -67,7 +80,7 @@ class Job:
 
     def assert_read_once(self, shares_more=0):
         assert self.store.bytes <= (1.05 + shares_more / len(HOSTS)) * self.bytes
-        assert self.store.requests <= 0.3 * (1 + shares_more / len(HOSTS)) * self.bytes / 1e6
+        assert self.store.requests - self.probes <= 0.3 * (1 + shares_more / len(HOSTS)) * self.bytes / 1e6
 
 
 @pytest.fixture
@@ -95,6 +108,41 @@ def test_so_does_a_lone_sender_with_a_manifest(job):
     job.launch("--senders", 1, *RELAY, *job.manifest(), slices=8.5)
     job.train(0, 1)
     job.assert_read_once()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("ending", [*(it for it in SHARD_OF if it != "tar"), "mds"])
+def test_a_pass_in_file_order_reads_shards_of_every_format_once(job, ending):
+    job.use_shards(ending)
+    job.launch("--senders", 4, *PEERS, *job.manifest())
+    job.train(0, 1)
+    finish(job.machines)
+    job.assert_read_once()
+
+
+@pytest.mark.parametrize(("ending", "transport"), [("parquet", PEERS), ("tar", RELAY)])
+def test_machines_with_far_less_room_than_the_first_get_no_automatic_sender(job, ending, transport):
+    job.use_shards(ending)
+    job.mount(job.site.folder / "a", 12 * job.slice_bytes)
+    spare = ("--spare", 0) if transport == PEERS else ()
+    job.launch("--senders", "auto", *transport, *spare, slices=1.5 if spare else 3.4)
+    job.train(0, 1)
+    job.assert_read_once()
+    assert "read by 1 of 4 machines" in job.machines[0].log.read_text()
+
+
+@pytest.mark.parametrize(("senders", "hosts"), [(1, "abcd"), ("auto", "abcde"), ("auto", "axcd")])
+def test_machines_that_did_not_index_a_job_read_nothing_when_it_resumes(job, senders, hosts):
+    job.launch("--job", "j", "--senders", senders)
+    job.train(0)
+    finish(job.machines)
+    job.store.clear()
+    job.launch("--job", "j", "--senders", "auto", hosts=hosts)
+    job.train(1)
+    had_senders = HOSTS if senders == "auto" else "a"
+    assert ["sender" in it.nodes() for it in job.machines] == [host in had_senders for host in hosts]
+    # The slice of a machine that was replaced is gone.
+    assert job.store.bytes <= (0.3 * job.bytes if "x" in hosts else len(hosts))
 
 
 @pytest.mark.parametrize("has_a_manifest", [False, True])

@@ -80,7 +80,10 @@ pub use progress::{IndexProgress, IndexStage};
 pub use selection::{Format, Selection, TokenWindow};
 pub use serving::{open, open_among, stage};
 pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing, expect_reads};
-pub use source::{Patience, StoreRequest, awaited_request, store_bytes, store_requests};
+pub use source::{
+    Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
+    store_requests,
+};
 pub use staging::{Erasure, RoomKeeper, WorkerRoom, mirror_beside, room_for_copies};
 pub use synthetic::Synthetic;
 pub use view::{Lists, ViewDraft};

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use reshuffle_corpus::{Manifest, Sharing, StoreRequest, awaited_request};
+use reshuffle_corpus::{Manifest, Sharing, StoreRequest, abandon_store_reads, awaited_request, store_pace};
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{
@@ -84,6 +84,15 @@ pub fn warn_of_withdrawal(cause: &str) {
     logging::warning(&format!("the launch goes on without this machine's automatic sender: {cause}"));
 }
 
+/// Leaves the share of an automatic sender that the launch does without to the others, and reads no more of it.
+fn stop_indexing(found: &mut Findings, meeting: &mut Meeting) {
+    if let Some(server) = meeting.share.take() {
+        server.withdraw();
+        abandon_store_reads();
+        (found.indexing, found.indexed) = (None, None);
+    }
+}
+
 impl Launch {
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
     /// Also returns a manifest that has yet to be [kept](Self::keep). Returns nothing to a spare that was not needed.
@@ -101,6 +110,7 @@ impl Launch {
         self.check(&start, &found, meeting.head.is_some())?;
         if found.is_an_automatic_sender && !start.roles.has(NodeKind::Sender) {
             warn_of_withdrawal("it has not indexed the same corpus as the master's machine in time");
+            stop_indexing(&mut found, meeting);
         }
         if start.roles.has_first_master() {
             self.tell_of_few_senders(&start);
@@ -225,7 +235,11 @@ impl Launch {
                         wait.extend_once(self.member_timeout(last.may_go_on || self.evicts()) + STOP_WITHIN);
                     }
                     if let (None, Some(preparation)) = (&awaited, &to_prepare) {
-                        match self.prepare_or_withdraw(preparation, found, meeting)? {
+                        let readiness = self.prepare_or_withdraw(preparation, found, meeting)?;
+                        if preparation.takes_progress && self.settings().automatic_senders > 0 {
+                            meeting.attendee.report_pace(store_pace());
+                        }
+                        match readiness {
                             Readiness::Indexing => {
                                 stuck_at = awaited_request();
                                 let progress = latest_indexing().filter(|_| preparation.takes_progress);
@@ -320,9 +334,15 @@ impl Launch {
     ) -> Result<Readiness> {
         let is_automatic = self.settings().has_an_automatic_sender(&preparation.roles);
         found.is_an_automatic_sender |= is_automatic;
+        if found.is_an_automatic_sender && !preparation.roles.reads_the_corpus() {
+            stop_indexing(found, meeting);
+        }
         match self.prepare(preparation, found, meeting) {
             Err(error) if is_automatic => {
                 warn_of_withdrawal(&format!("{error:#}"));
+                if !preparation.roles.has(NodeKind::Master) {
+                    stop_indexing(found, meeting);
+                }
                 (meeting.share, found.indexed, found.is_an_automatic_sender) = (None, None, false);
                 Ok(Readiness::Reached(Stage::Withdrawn))
             }
@@ -342,6 +362,10 @@ impl Launch {
         if !roles.reads_the_corpus() {
             return Ok(Readiness::Reached(Stage::Ready));
         }
+        ensure!(
+            meeting.share.is_some() || !self.settings().has_an_automatic_sender(roles),
+            "it has withdrawn before"
+        );
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
         }

@@ -262,14 +262,18 @@ impl Read for Ranges<'_> {
 
 /// Joins sorted ranges across gaps of up to `gap_bytes`, as long as the result has at most `most_bytes`.
 fn merged(mut ranges: Vec<Range<u64>>, gap_bytes: u64, most_bytes: u64) -> Vec<Range<u64>> {
-    ranges.dedup_by(|next, last| {
-        let joins = next.start <= last.end + gap_bytes && next.end - last.start <= most_bytes;
-        if joins {
-            last.end = last.end.max(next.end);
-        }
-        joins
-    });
+    ranges.dedup_by(|next, last| try_to_join(last, next, gap_bytes, most_bytes));
     ranges
+}
+
+/// Extends `last` over `next`, if that begins in it or at most `gap_bytes` after it, and the result has at most `most_bytes`.
+pub fn try_to_join(last: &mut Range<u64>, next: &Range<u64>, gap_bytes: u64, most_bytes: u64) -> bool {
+    let joins =
+        (last.start..=last.end + gap_bytes).contains(&next.start) && next.end - last.start <= most_bytes;
+    if joins {
+        last.end = last.end.max(next.end);
+    }
+    joins
 }
 
 fn cut(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {

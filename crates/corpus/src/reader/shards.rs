@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use super::FileCorpus;
 use crate::{
     CorpusError,
+    formats::try_to_join,
     manifest::{Entry, batches_of_ids},
     sharing::Deal,
     source::File,
@@ -92,19 +93,15 @@ impl ShardedCorpus for FileShards {
         let (mut requests, mut places) = (Vec::<Result<(File, Range<u64>), _>>::new(), Vec::<Vec<_>>::new());
         for &sample in samples {
             let found = self.corpus.find(sample).map(|(_, it)| (it.file, it.range));
-            match (found, requests.last_mut().zip(places.last_mut())) {
-                (Ok((file, wanted)), Some((Ok((last_file, range)), within)))
-                    if file == *last_file
-                        && (range.start..=range.end + LONGEST_GAP_BYTES).contains(&wanted.start) =>
-                {
-                    range.end = range.end.max(wanted.end);
-                    within.push((wanted.start - range.start) as usize..(wanted.end - range.start) as usize);
-                }
-                (found, _) => {
-                    places
-                        .push(found.iter().map(|(_, range)| 0..(range.end - range.start) as usize).collect());
-                    requests.push(found);
-                }
+            if let (Ok((file, wanted)), Some(Ok((last_file, range))), Some(within)) =
+                (&found, requests.last_mut(), places.last_mut())
+                && file == last_file
+                && try_to_join(range, wanted, LONGEST_GAP_BYTES, u64::MAX)
+            {
+                within.push((wanted.start - range.start) as usize..(wanted.end - range.start) as usize);
+            } else {
+                places.push(found.iter().map(|(_, range)| 0..(range.end - range.start) as usize).collect());
+                requests.push(found);
             }
         }
         let split = move |answers: Vec<Result<Vec<u8>, CorpusError>>| {

@@ -183,7 +183,10 @@ impl Gathering<'_> {
             match link.receive()? {
                 Progress::Working => {}
                 Progress::Stuck => {
-                    let line = format!("it has read nothing of the corpus for {} s", STUCK_AFTER.as_secs());
+                    let line = format!(
+                        "it has read nothing of the corpus for {} s, cannot keep its share, or has withdrawn",
+                        STUCK_AFTER.as_secs()
+                    );
                     return Err(io::Error::new(io::ErrorKind::TimedOut, line));
                 }
                 Progress::Logged { bytes } => {

@@ -8,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, Condvar, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{self, RecvTimeoutError},
     },
     thread,
@@ -49,6 +50,7 @@ pub struct PartMaker {
     /// How many files are being staged. Each may hold a row group in memory.
     staging_now: (Mutex<usize>, Condvar),
     pub activity: Activity,
+    is_closed: AtomicBool,
 }
 
 /// The parts of one corpus.
@@ -79,7 +81,13 @@ impl PartMaker {
             benches: Mutex::default(),
             staging_now: Default::default(),
             activity: Activity::default(),
+            is_closed: AtomicBool::new(false),
         }
+    }
+
+    /// Sends those who wait for parts to other holders.
+    pub fn close(&self) {
+        self.is_closed.store(true, Relaxed);
     }
 
     pub fn answer(
@@ -91,14 +99,22 @@ impl PartMaker {
     ) -> io::Result<()> {
         let (count, (finish, finished)) = (tasks.len(), mpsc::channel());
         let made = thread::scope(|scope| {
-            scope.spawn(move || _ = finish.send(self.make_all(method, room, tasks).ok()));
+            scope.spawn(move || _ = finish.send(self.make_all(method, room, tasks)));
             loop {
-                match finished.recv_timeout(HEARTBEAT_EVERY) {
-                    Err(RecvTimeoutError::Timeout) if self.activity.is_stuck() => {
+                let outcome = finished.recv_timeout(HEARTBEAT_EVERY);
+                // Each asker would read a declined file for itself, so this machine's own failures are told apart.
+                let is_unable = match &outcome {
+                    Ok(Ok(_)) => false,
+                    Ok(Err(CorpusError::NoRoomToStage { .. } | CorpusError::Write { .. })) => true,
+                    Ok(Err(_)) => self.is_closed.load(Relaxed),
+                    Err(_) => self.is_closed.load(Relaxed) || self.activity.is_stuck(),
+                };
+                match outcome {
+                    _ if is_unable => {
                         return link.send(&Progress::Stuck).and(Err(io::ErrorKind::TimedOut.into()));
                     }
                     Err(RecvTimeoutError::Timeout) => link.send(&Progress::Working)?,
-                    made => return io::Result::Ok(made.ok().flatten()),
+                    made => return io::Result::Ok(made.ok().and_then(Result::ok)),
                 }
             }
         })?;

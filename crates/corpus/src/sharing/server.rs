@@ -66,6 +66,11 @@ impl ShareServer {
         Self { holder, listener, accepting: Some(accepting) }
     }
 
+    /// Frees the port, and also breaks off the answers that are under way.
+    pub fn withdraw(self) {
+        self.holder.parts.close();
+    }
+
     pub(super) fn holder(&self) -> Arc<Holder> {
         self.holder.clone()
     }

@@ -43,6 +43,6 @@ pub enum Progress {
     Done(Box<IndexedFile>),
     /// The holder has another version of the file, or cannot read it. The asker reads it, and so learns of any error.
     Declined,
-    /// The holder has long read nothing. This ends the answer to all tasks.
+    /// The holder has long read nothing, cannot write to its disk, or has withdrawn. This ends the answer to all tasks.
     Stuck,
 }

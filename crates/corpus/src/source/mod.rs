@@ -8,7 +8,10 @@ mod pending;
 mod renamed;
 
 pub use interface::{Companion, File, FileTime, Patience, RemoteSource, Source, Stamp};
-pub use objects::{LoneObject, StoreRequest, awaited_request, store_bytes, store_requests};
+pub use objects::{
+    LoneObject, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
+    store_requests,
+};
 pub use pending::PendingRead;
 pub use renamed::Renamed;
 

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
+use reshuffle_corpus::StorePace;
 use reshuffle_node::{LinkId, Machine, Outbox, Time};
 use reshuffle_shell::{Network, security::Security};
 use reshuffle_wire::{
@@ -60,6 +61,7 @@ impl Attendee {
             stage: Stage::Waiting,
             outsiders: None,
             asks_to_leave: None,
+            pace: None,
             new_reports,
             pass_on,
             link: None,
@@ -101,6 +103,10 @@ impl Attendee {
 
     pub fn report(&self, stage: Stage) {
         _ = self.reports.send(ToHead::Report(stage));
+    }
+
+    pub fn report_pace(&self, pace: StorePace) {
+        _ = self.reports.send(ToHead::Pace(pace));
     }
 
     /// Only for the head's own machine.
@@ -197,6 +203,8 @@ struct HeadLink {
     stage: Stage,
     outsiders: Option<Outsiders>,
     asks_to_leave: Option<bool>,
+    /// The latest, until it is sent.
+    pace: Option<StorePace>,
     new_reports: Receiver<ToHead>,
     pass_on: Sender<FromHead>,
     link: Option<LinkId>,
@@ -261,6 +269,10 @@ impl Machine for HeadLink {
             match self.new_reports.try_recv() {
                 Ok(ToHead::Report(stage)) if stage == self.stage => continue,
                 Ok(ToHead::Report(stage)) => (self.stage, self.heartbeat_at) = (stage, now),
+                Ok(ToHead::Pace(pace)) => {
+                    self.pace = Some(pace);
+                    continue;
+                }
                 Ok(ToHead::Outsiders(workers)) => self.outsiders = Some(workers),
                 Ok(ToHead::AsksToLeave(asks)) => self.asks_to_leave = Some(asks),
                 Err(TryRecvError::Disconnected) => out.fail("this machine has left"),
@@ -282,6 +294,9 @@ impl Machine for HeadLink {
             }
             if let Some(asks) = self.asks_to_leave {
                 out.send(link, &ToHead::AsksToLeave(asks));
+            }
+            if let Some(pace) = self.pace.take() {
+                out.send(link, &ToHead::Pace(pace));
             }
             out.send(link, &ToHead::Report(self.stage.clone()));
             self.heartbeat_at = now + HEARTBEAT_EVERY;

@@ -1,11 +1,13 @@
 //! Which machines get automatic senders, and the head's watch over those while they index. The launch does without any
-//! that fails, stands still or finds another corpus, and that sender's machine stays a worker.
+//! that fails, stands still, is far too slow or finds another corpus, and that sender's machine stays a worker.
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
+use reshuffle_corpus::StorePace;
 use reshuffle_node::Time;
 
 use super::{
+    assignment,
     caller::Caller,
     protocol::{Arrival, NodeKind, Roles, Settings, Stage},
 };
@@ -14,6 +16,19 @@ use super::{
 const WAITS_FOR_THE_STORE_FOR: Duration = Duration::from_secs(10);
 /// How long it may then report no progress.
 const STANDS_STILL_FOR: Duration = Duration::from_secs(60);
+/// How long it must have read from the store before its pace is judged.
+const PACE_SHOWS_AFTER: Duration = Duration::from_secs(10);
+/// A sender is never dropped for being fewer times slower than the first. Equal machines differ too.
+const LEAST_SLOWNESS: usize = 4;
+
+/// Whether a sender needs longer for one share in so many than the `first` would for all of them.
+fn is_too_slow(pace: StorePace, first: StorePace, shares: usize) -> bool {
+    let slowness = shares.max(LEAST_SLOWNESS) as f64;
+    pace.is_reading
+        && pace.busy >= PACE_SHOWS_AFTER
+        && slowness * pace.bytes as f64 * first.busy.as_secs_f64()
+            < first.bytes as f64 * pace.busy.as_secs_f64()
+}
 
 /// Whether the machine has been in a launch of the job that its line means.
 fn resumes(machine: &Arrival) -> bool {
@@ -66,6 +81,8 @@ pub fn choose(
 pub struct AutomaticSenders {
     /// The incarnations of the machines that are to run none.
     withdrawn: BTreeSet<u64>,
+    /// The incarnations of all senders' machines by their numbers, as indexing began.
+    numbered: Vec<u64>,
     /// The first master's machine has begun to index.
     may_index: bool,
     /// Since when that machine and the needed senders' have been prepared.
@@ -73,6 +90,39 @@ pub struct AutomaticSenders {
 }
 
 impl AutomaticSenders {
+    /// Gives automatic senders the numbers that they had when indexing began, since files are dealt by those. A machine that
+    /// has come since gets none. Returns the senders' addresses, with port 0 for each that has gone.
+    pub fn keep_numbers(
+        &mut self,
+        settings: &Settings,
+        machines: &[&Arrival],
+        roles: &mut [Roles],
+    ) -> Vec<SocketAddr> {
+        let holder_of = |roles: &[Roles], number| {
+            roles.iter().position(|it| it.number_of(NodeKind::Sender) == Some(number))
+        };
+        if !self.may_index {
+            self.numbered =
+                (0..).map_while(|number| Some(machines[holder_of(roles, number)?].incarnation)).collect();
+        }
+        for (machine, roles) in
+            machines.iter().zip(&mut *roles).filter(|it| settings.has_an_automatic_sender(it.1))
+        {
+            let number = self.numbered.iter().position(|&it| it == machine.incarnation);
+            *roles = settings.needed_of(roles);
+            roles
+                .0
+                .extend(number.filter(|&it| it >= settings.senders).map(|number| (NodeKind::Sender, number)));
+        }
+        let mut senders = assignment::senders(machines, roles);
+        if let Some(first) = senders.first().copied() {
+            for gone in (settings.senders..self.numbered.len()).filter(|&it| holder_of(roles, it).is_none()) {
+                senders.insert(gone.min(senders.len()), SocketAddr::new(first.ip(), 0));
+            }
+        }
+        senders
+    }
+
     /// Notes which senders the launch must do without. `roles` has one entry for each of the `machines`.
     pub fn review(
         &mut self,
@@ -100,7 +150,8 @@ impl AutomaticSenders {
         let jobs: Option<Vec<_>> = needed.map(|(caller, _)| job_of(caller)).collect();
         self.awaited_since = jobs.as_ref().map(|_| self.awaited_since.unwrap_or(now));
         let is_resumed = machines.iter().any(|it| resumes(&it.arrival));
-        for (caller, _) in each().filter(|(_, roles)| settings.has_an_automatic_sender(roles)) {
+        let first = each().find(|(_, it)| it.number_of(NodeKind::Sender) == Some(0)).map(|(it, _)| it.pace);
+        for (caller, roles) in each().filter(|(_, roles)| settings.has_an_automatic_sender(roles)) {
             let has_lasted =
                 |limit| self.awaited_since.is_some_and(|since| now >= since.max(caller.stage_since) + limit);
             let must_go = match (&caller.stage, job_of(caller)) {
@@ -108,6 +159,12 @@ impl AutomaticSenders {
                 _ if is_resumed && !has_indexed(&caller.arrival) => true,
                 (_, Some(job)) => has_listed_again && jobs.as_ref().is_some_and(|jobs| !jobs.contains(&job)),
                 (Stage::WaitsForTheStore(_), _) => has_lasted(WAITS_FOR_THE_STORE_FOR),
+                // The launch would wait for a master's machine anyway.
+                _ if !roles.has(NodeKind::Master)
+                    && first.is_some_and(|first| is_too_slow(caller.pace, first, self.numbered.len())) =>
+                {
+                    true
+                }
                 _ => has_lasted(STANDS_STILL_FOR),
             };
             self.withdrawn.extend(must_go.then_some(caller.arrival.incarnation));

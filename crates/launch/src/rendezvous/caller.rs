@@ -1,5 +1,6 @@
 //! What the head knows of each machine that has called it.
 
+use reshuffle_corpus::StorePace;
 use reshuffle_node::{LinkId, Time};
 use reshuffle_wire::{
     bounds::{Bounded, SHORT_BYTES},
@@ -34,6 +35,8 @@ pub struct Caller {
     pub lacks_manifest: bool,
     /// As in [`ToHead::AsksToLeave`].
     pub asks_to_leave: bool,
+    /// As in [`ToHead::Pace`].
+    pub pace: StorePace,
     /// It has the manifests of its last job, and has found that the line gives that up.
     pub gave_up: Option<Job>,
     /// Of its arrival, and of its last report.

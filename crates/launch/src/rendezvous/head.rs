@@ -190,9 +190,9 @@ impl Head {
         let (earlier_jobs, records) = (assignment::earlier_jobs(&arrivals), assignment::records(&arrivals));
         let round =
             arrivals.iter().fold(first_round, |round, machine| machine.incarnation.wrapping_add(round));
-        let mut senders = assignment::senders(&arrivals, &roles);
         let (mut automatic, callers) =
             (self.automatic.borrow_mut(), Vec::from_iter(machines.iter().map(|it| it.1)));
+        let mut senders = automatic.keep_numbers(&self.settings, &arrivals, &mut roles);
         automatic.review(now, &self.settings, &callers, &roles, round, self.lists_again.get());
         automatic.withdraw(&self.settings, &callers, &mut roles, &mut senders);
         // The store's treatment of an automatic sender is no reason to end the launch.
@@ -394,6 +394,7 @@ impl Machine for Head {
                     stage_since: now,
                     lacks_manifest: false,
                     asks_to_leave: false,
+                    pace: Default::default(),
                     gave_up: None,
                     bytes: [body.len(), 0],
                     arrived_at: now,
@@ -422,6 +423,7 @@ impl Machine for Head {
                 }
             }
             (Ok(ToHead::AsksToLeave(asks)), Some(caller)) => caller.asks_to_leave = asks,
+            (Ok(ToHead::Pace(pace)), Some(caller)) => caller.pace = pace,
             (outcome, _) => {
                 // A machine of another version reads ours from any answer.
                 if let Err(DecodeError::OtherVersion(_)) = outcome {

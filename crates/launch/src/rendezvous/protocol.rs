@@ -8,7 +8,7 @@ use std::{
 };
 
 use reshuffle_agreement::{BallotNumber, FolderMark, Voters};
-use reshuffle_corpus::StoreRequest;
+use reshuffle_corpus::{StorePace, StoreRequest};
 pub use reshuffle_master::identity::{Job, Origin};
 use reshuffle_plan::{DiskLimit, Epoch, Membership};
 use reshuffle_wire::{
@@ -34,6 +34,9 @@ pub enum ToHead {
     /// Whether the leading master says that this machine is broken, and holds the job up. Only for a head that
     /// [lets machines leave](Start::lets_machines_leave).
     AsksToLeave(bool),
+    /// How fast the store serves this machine while it indexes. Only for a head that [takes
+    /// progress](Preparation::takes_progress).
+    Pace(StorePace),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -496,3 +496,17 @@ fn the_machine_of_the_last_master_may_not_leave() {
     meeting.pass(5, &[0, 1, 2], &Stage::Running);
     assert!(meeting.start_of(1).unwrap().roles.has(NodeKind::Master));
 }
+
+#[test]
+fn automatic_senders_keep_their_numbers_when_a_machine_dies_as_they_index() {
+    let mut meeting = with_automatic_senders();
+    let indexing = Stage::Indexing(Indexing::default());
+    meeting.pass(2, &[0, 1, 2, 3], &indexing);
+    meeting.pass(120, &[0, 2, 3], &indexing);
+    let Some(FromHead::Prepare(told)) = meeting.last_word_to(2) else { panic!("it is not indexing") };
+    let ports = Vec::from_iter(told.senders.iter().map(|it| it.port()));
+    assert_eq!(
+        (told.machines, told.roles.number_of(NodeKind::Sender), ports),
+        (3, Some(2), vec![9000, 0, 9000])
+    );
+}

@@ -20,4 +20,4 @@ mod traffic;
 pub use awaited::{StoreRequest, awaited_request};
 pub use lone_object::LoneObject;
 pub use source::Objects;
-pub use traffic::{store_bytes, store_requests};
+pub use traffic::{StorePace, abandon_store_reads, store_bytes, store_pace, store_requests};

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    pin::pin,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -10,12 +11,13 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::select, stream};
 use object_store::{
     Attribute, GetOptions, GetResult, ObjectMeta, ObjectStoreExt,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
+use tokio::sync::watch;
 
 use super::{
     awaited::Wanted,
@@ -74,6 +76,7 @@ pub struct Objects {
     unanswered: Arc<Mutex<BTreeMap<String, String>>>,
     /// Its one file need not exist, and a site may have a page for every path.
     is_companion: bool,
+    abandoned: watch::Receiver<()>,
 }
 
 impl Objects {
@@ -101,6 +104,7 @@ impl Objects {
             known_object: Arc::default(),
             unanswered: Arc::default(),
             is_companion: false,
+            abandoned: traffic::watch_for_abandonment(),
         })
     }
 
@@ -370,6 +374,25 @@ impl Objects {
 
     /// Raises `arrived_bytes` as `into` fills.
     async fn read(
+        &self,
+        file: &File,
+        offset: u64,
+        into: &mut [u8],
+        arrived_bytes: &AtomicU64,
+    ) -> Result<(), CorpusError> {
+        let (_reading, mut abandoned) = (traffic::Reading::begin(), self.abandoned.clone());
+        let abandoned = pin!(async {
+            _ = abandoned.changed().await;
+            Err(CorpusError::unusable(
+                self.name(&file.path),
+                "is no longer read here",
+                "leave it to the other senders",
+            ))
+        });
+        select(abandoned, pin!(self.read_range(file, offset, into, arrived_bytes))).await.factor_first().0
+    }
+
+    async fn read_range(
         &self,
         file: &File,
         offset: u64,
