@@ -120,17 +120,6 @@ def test_a_pass_in_file_order_reads_shards_of_every_format_once(job, ending):
     job.assert_read_once()
 
 
-@pytest.mark.parametrize(("ending", "transport"), [("parquet", PEERS), ("tar", RELAY)])
-def test_machines_with_far_less_room_than_the_first_get_no_automatic_sender(job, ending, transport):
-    job.use_shards(ending)
-    job.mount(job.site.folder / "a", 12 * job.slice_bytes)
-    spare = ("--spare", 0) if transport == PEERS else ()
-    job.launch("--senders", "auto", *transport, *spare, slices=1.5 if spare else 3.4)
-    job.train(0, 1)
-    job.assert_read_once()
-    assert "read by 1 of 4 machines" in job.machines[0].log.read_text()
-
-
 @pytest.mark.parametrize(("senders", "hosts"), [(1, "abcd"), ("auto", "abcde"), ("auto", "axcd")])
 def test_machines_that_did_not_index_a_job_read_nothing_when_it_resumes(job, senders, hosts):
     job.launch("--job", "j", "--senders", senders)

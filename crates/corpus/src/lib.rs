@@ -84,6 +84,6 @@ pub use source::{
     Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
     store_requests,
 };
-pub use staging::{Erasure, RoomKeeper, WorkerRoom, mirror_beside, room_for_copies};
+pub use staging::{Erasure, RoomKeeper, WorkerRoom, mirror_beside};
 pub use synthetic::Synthetic;
 pub use view::{Lists, ViewDraft};

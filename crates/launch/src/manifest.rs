@@ -431,14 +431,9 @@ impl Launch {
         outcome.map_err(|error| match error {
             CorpusError::Changed { name, change, .. } => {
                 let may_be_unmounted = !must_be_there && matches!(change, Change::Removed);
-                let (made, other_way) = match given.view_name() {
-                    Some(view) => {
-                        (format!("the view {view}"), "index the corpus again and make a new --view")
-                    }
-                    None => (place.to_string(), "give the --manifest of the corpus as it is now"),
-                };
                 anyhow!(
-                    "{name} {change} after {made} was made; undo that, or {other_way}{}",
+                    "{name} {change} after {place} was made; undo that, or give the --manifest of the corpus as it is \
+                     now{}",
                     if may_be_unmounted { IF_UNMOUNTED } else { "" }
                 )
             }

@@ -74,9 +74,6 @@ impl Launch {
         let share = self.offer_a_share(&mut arrival)?;
         arrival.reads_the_store =
             share.is_some() && arrival.settings.automatic_senders > 0 && self.reads_the_store();
-        if arrival.settings.automatic_senders > 0 {
-            arrival.room = Some(self.staging_room()?);
-        }
         let thread = listener.map(|(mut network, port)| {
             head.set_port(port);
             let patience =
@@ -216,7 +213,6 @@ impl Launch {
             released: self.folder.released(),
             share_port: None,
             reads_the_store: false,
-            room: None,
             may_be_a_spare: !self.place.machines.is_fixed(),
         })
     }

@@ -112,9 +112,6 @@ impl Launch {
             warn_of_withdrawal("it has not indexed the same corpus as the master's machine in time");
             stop_indexing(&mut found, meeting);
         }
-        if start.roles.has_first_master() {
-            self.tell_of_few_senders(&start);
-        }
         self.folder.check_is_ours_alone()?;
         let clearing = self.folder.clearing_for(&self.args.request(), &start)?;
         let record = self.record_of(&start);
@@ -156,17 +153,6 @@ impl Launch {
         self.take_on(&offered, &mut start);
         let unkept = found.unkept.filter(|_| start.roles.reads_the_corpus());
         Ok(Some((start, clearing, unkept)))
-    }
-
-    fn tell_of_few_senders(&self, start: &Start) {
-        let (settings, machines) = (self.settings(), start.members.names().len());
-        let senders = start.senders.iter().filter(|it| it.port() != 0).count().max(1);
-        if settings.automatic_senders > 0 && senders < settings.most_senders().min(machines) {
-            logging::notice(&format!(
-                "the store is read by {senders} of {machines} machines. The others cannot read it, have far less room in \
-                 --staging, or did not read it when this job began. --senders N chooses the number"
-            ));
-        }
     }
 
     /// Adds to the roles of a machine that has come late those of the `offered` ones that it can fill.

@@ -13,9 +13,7 @@ use std::{
 };
 
 use anyhow::Result;
-use reshuffle_corpus::{
-    Manifest, RoomKeeper, WorkerRoom, default_staging_root, mirror_beside, room_for_copies,
-};
+use reshuffle_corpus::{Manifest, RoomKeeper, WorkerRoom, default_staging_root, mirror_beside};
 use reshuffle_plan::{DiskLimit, JobSpec};
 use reshuffle_program::{logging, units::show_bytes};
 use reshuffle_store::{Disk, FolderDisk, MemoryDisk, file_system_of};
@@ -23,11 +21,7 @@ use reshuffle_wire::access::Role;
 use reshuffle_worker::WorkerRecord;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Launch,
-    keeper::Signals,
-    rendezvous::protocol::{StagingRoom, Start},
-};
+use super::{Launch, keeper::Signals, rendezvous::protocol::Start};
 
 /// What a worker's bookkeeping may add to its budget.
 const BYTES_A_SAMPLE: f64 = 128.0;
@@ -54,11 +48,6 @@ pub struct WorkerNeed {
 }
 
 impl LocalWorker {
-    /// How many of so many workers may be left after an eviction.
-    fn fewest(&self, workers: u32) -> u32 {
-        (workers - u32::from(self.may_be_evicted_below)).max(1)
-    }
-
     /// The most that it may hold, with as few machines as the launch goes on with.
     fn most_bytes(&self, spec: &JobSpec, members: u32) -> u64 {
         let sizes = &spec.sizes;
@@ -67,7 +56,7 @@ impl LocalWorker {
             spec.epoch_bytes() as f64 * f64::from(readers.div_ceil(workers)) / f64::from(readers)
         };
         let workers = self.least_workers.min(members).max(1);
-        let fewest = self.fewest(workers);
+        let fewest = (workers - u32::from(self.may_be_evicted_below)).max(1);
         let with_spare = |spare: f64| {
             ((1.0 + spare) * slice_among(workers)).max(slice_among(fewest))
                 + sizes.ample_validation_part(fewest) as f64
@@ -141,24 +130,6 @@ impl Launch {
 
     fn staging_root(&self) -> PathBuf {
         self.args.corpus().staging_root.unwrap_or_else(default_staging_root)
-    }
-
-    /// What a sender's copies and the worker would have to share here. The corpus's size is not known yet.
-    pub(super) fn staging_room(&self) -> Result<StagingRoom> {
-        let (worker, root) = (self.local_worker()?, std::path::absolute(self.staging_root())?);
-        let (bytes, workers) = (room_for_copies(&root), worker.least_workers.max(1));
-        let with_spare = |spare: f64| {
-            let worker_part =
-                ((1.0 + spare) / f64::from(workers)).max(1.0 / f64::from(worker.fewest(workers)));
-            StagingRoom { bytes, worker_part: worker_part.min(1.0) }
-        };
-        let disk = root.ancestors().find_map(|it| fs::File::open(it).ok());
-        Ok(match worker.limit {
-            _ if disk.is_some_and(|it| !worker.is_on(&it)) => StagingRoom { bytes, worker_part: 0.0 },
-            DiskLimit::JobSpare => with_spare(self.args.job.spare),
-            DiskLimit::OwnSpare(spare) => with_spare(spare),
-            DiskLimit::Bytes(taken) => StagingRoom { bytes: bytes.saturating_sub(taken), worker_part: 0.0 },
-        })
     }
 
     /// Deletes mirrors whenever they are in the worker's way or the disk fills, until the process ends.

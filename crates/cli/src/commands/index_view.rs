@@ -35,7 +35,7 @@ impl ViewLists {
         let open = |flag, path: &Option<PathBuf>| path.as_ref().map(|it| KeyList::open(flag, it)).transpose();
         Ok(Lists {
             select: open("--select", &self.select)?,
-            block: open("--block", &self.block)?.map(KeyList::without_sources),
+            block: open("--block", &self.block)?,
             ignores_unknown_keys: self.ignore_unknown_keys,
         })
     }

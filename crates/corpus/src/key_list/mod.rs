@@ -20,7 +20,6 @@ pub struct KeyList {
     /// Absent once it has been read.
     file: Option<fs::File>,
     is_parquet: bool,
-    wants_sources: bool,
 }
 
 /// One line or row of a list.
@@ -51,18 +50,7 @@ impl KeyList {
         }
         let file = fs::File::open(path)
             .map_err(|cause| refuse(format!("cannot be read: {cause}"), "give a file on this machine"))?;
-        Ok(Self {
-            flag,
-            path: path.into(),
-            is_parquet: parquet::is_parquet(&file),
-            wants_sources: true,
-            file: Some(file),
-        })
-    }
-
-    /// Leaves a column `source` unread, whatever it holds.
-    pub fn without_sources(self) -> Self {
-        Self { wants_sources: false, ..self }
+        Ok(Self { flag, path: path.into(), is_parquet: parquet::is_parquet(&file), file: Some(file) })
     }
 
     /// The flag and its value, with which a message begins.
@@ -80,11 +68,7 @@ impl KeyList {
             is_empty = false;
             take(listed)
         };
-        match if self.is_parquet {
-            parquet::read(file, self.wants_sources, take)
-        } else {
-            text::read(file, take)
-        } {
+        match if self.is_parquet { parquet::read(file, take) } else { text::read(file, take) } {
             Ok(()) if is_empty => {
                 Err(CorpusError::unusable(self.name(), "has no keys", "write one on each line or row"))
             }
@@ -97,9 +81,9 @@ impl KeyList {
     }
 
     /// All keys at once, without their sources.
-    pub fn keys(self) -> Result<Vec<Vec<u8>>, CorpusError> {
+    pub fn keys(mut self) -> Result<Vec<Vec<u8>>, CorpusError> {
         let mut keys = Vec::new();
-        self.without_sources().read(|listed| {
+        self.read(|listed| {
             keys.push(listed.key.into());
             Ok(())
         })?;
@@ -114,8 +98,8 @@ impl KeyList {
     /// Such as `"a.jpg" (line 7)`. This reads the list again, so a pipe's key is known only by its place.
     pub(crate) fn describe_key_at(&self, at: u64) -> String {
         let mut found = None;
-        if let Some(Ok(again)) = self.path.is_file().then(|| Self::open(self.flag, &self.path)) {
-            _ = again.without_sources().read(|listed| match listed.at < at {
+        if let Some(Ok(mut again)) = self.path.is_file().then(|| Self::open(self.flag, &self.path)) {
+            _ = again.read(|listed| match listed.at < at {
                 true => Ok(()),
                 false => {
                     found = Some(quoted(listed.key));

@@ -31,7 +31,7 @@ pub fn is_parquet(file: &fs::File) -> bool {
     bytes > 2 * MAGIC.len() as u64 && has_magic_at(0) && has_magic_at(bytes - MAGIC.len() as u64)
 }
 
-pub fn read(file: fs::File, wants_sources: bool, take: Take) -> Result<(), Failure> {
+pub fn read(file: fs::File, take: Take) -> Result<(), Failure> {
     // Without Arrow's own metadata, large strings, dictionaries and string views all come as plain strings.
     let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let builder = decoded(|| ParquetRecordBatchReaderBuilder::try_new_with_options(file, options))?;
@@ -51,8 +51,7 @@ pub fn read(file: fs::File, wants_sources: bool, take: Take) -> Result<(), Failu
         let names = Vec::from_iter(columns.iter().map(|it| printable(it.name().as_bytes()))).join(", ");
         Failure::Refused(format!("has no column `key`, only {names}"), "give the keys' column that name")
     })?;
-    let source = if wants_sources { find("source")? } else { None };
-    let mask = ProjectionMask::roots(builder.parquet_schema(), [key].into_iter().chain(source));
+    let mask = ProjectionMask::roots(builder.parquet_schema(), [key].into_iter().chain(find("source")?));
     let rows: i128 = builder.metadata().row_groups().iter().map(|group| i128::from(group.num_rows())).sum();
     let mut batches = decoded(|| builder.with_projection(mask).with_batch_size(ROWS_A_BATCH).build())?;
     let mut at = 0;

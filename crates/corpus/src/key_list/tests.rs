@@ -31,9 +31,3 @@ fn bytes_that_are_not_utf8_pass_with_or_without_a_mark() {
 fn text_may_begin_as_parquet_does() {
     assert_eq!(keys_in(b"PAR1/a.jpg\nb\n").unwrap(), [&b"PAR1/a.jpg"[..], b"b"]);
 }
-
-#[test]
-fn lists_that_were_joined_lose_each_ones_mark() {
-    assert_eq!(keys_in("\u{feff}a\r\n\u{feff}\u{feff}b\r\n".as_bytes()).unwrap(), [b"a", b"b"]);
-    assert!(keys_in("\u{feff}a\u{feff}b\n".as_bytes()).unwrap_err().contains("mark inside line 1"));
-}

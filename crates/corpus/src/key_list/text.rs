@@ -15,8 +15,6 @@ use super::{Failure, Listed, Take};
 /// Room for the longest key with each byte escaped, and for a source.
 const MAX_LINE_BYTES: u64 = 8 * Label::MAX_KEY_BYTES as u64;
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
-
 pub const UNIT: &str = "line";
 
 pub fn read(file: impl Read, take: Take) -> Result<(), Failure> {
@@ -41,19 +39,9 @@ pub fn read(file: impl Read, take: Take) -> Result<(), Failure> {
             ));
         }
         let line = buffer.strip_suffix(b"\n").unwrap_or(&buffer);
-        let mut line = line.strip_suffix(b"\r").unwrap_or(line);
-        // Files that were joined each bring their own mark.
-        while let Some(rest) = line.strip_prefix(BYTE_ORDER_MARK) {
-            line = rest;
-        }
+        let line = line.strip_suffix(b"\r").unwrap_or(line);
         if line.trim_ascii().is_empty() {
             continue;
-        }
-        if !line.starts_with(b"\"") && memchr::memmem::find(line, BYTE_ORDER_MARK).is_some() {
-            return Err(Failure::Refused(
-                format!("has a byte-order mark inside line {at}"),
-                "end each list with a line break before joining them, or write that key as a JSON string",
-            ));
         }
         // A key may begin or end with a space, but a source's name has none.
         let (key, source) = match memchr::memchr(b'\t', line) {

@@ -50,11 +50,6 @@ pub fn mirror_beside(worker: impl Fn(&fs::File) -> WorkerRoom + Send + Sync + 's
     _ = WORKER.set(Box::new(worker));
 }
 
-/// The bytes that a sender's copies could take under this `--staging`. The folder need not exist.
-pub fn room_for_copies(root: &Path) -> u64 {
-    MirrorRoom::under(root).bytes_left()
-}
-
 /// The disk's counts, and the worker's room if that is known. The worker may reserve or free much at any moment, so it is
 /// asked before and after the counts. Those bytes would otherwise count both as taken and as lacking.
 fn look_at(disk: &fs::File) -> Option<(StatVfs, Option<WorkerRoom>)> {

@@ -50,8 +50,7 @@ pub fn roles(
                 && !roles[at].has(NodeKind::Sender)
         }));
         able.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
-        let first = (0..machines.len()).find(|&at| roles[at].has(NodeKind::Sender));
-        let able = automatic::choose(machines, settings, first, able);
+        automatic::add_none_on_a_resume(machines, &mut able);
         for (number, at) in (settings.senders..settings.most_senders()).zip(able) {
             roles[at].0.push((NodeKind::Sender, number));
         }

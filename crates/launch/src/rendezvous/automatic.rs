@@ -40,41 +40,12 @@ fn has_indexed(machine: &Arrival) -> bool {
     resumes(machine) && machine.has_manifest
 }
 
-/// The size of the largest corpus of which the machine can hold one share in so many, beside its worker.
-fn capacity(machine: &Arrival, shares: usize) -> Option<f64> {
-    machine.room.map(|room| room.bytes as f64 / (1.0 / shares as f64 + room.worker_part))
-}
-
-/// Those of the `able` machines that get a sender's number, in order. `first` is the needed sender's machine.
-///
-/// Each must have room for its share of any corpus that `first` could hold alone, also once the launch has lost all the
-/// machines that it can. So no job runs short of room that would not have with one sender.
-pub fn choose(
-    machines: &[&Arrival],
-    settings: &Settings,
-    first: Option<usize>,
-    mut able: Vec<usize>,
-) -> Vec<usize> {
-    let alone = first.and_then(|at| capacity(machines[at], 1)).unwrap_or(0.0);
-    let losses = machines.len().saturating_sub(settings.machines.min);
-    loop {
-        let senders = (settings.senders + able.len()).min(settings.most_senders());
-        let shares = senders.saturating_sub(losses).max(2);
-        let smallest = (able.iter().enumerate())
-            .filter(|&(_, &at)| !has_indexed(machines[at]))
-            .filter_map(|(place, &at)| Some((place, capacity(machines[at], shares)?)))
-            .min_by(|a, b| a.1.total_cmp(&b.1));
-        match smallest {
-            Some((place, capacity)) if capacity < alone => _ = able.remove(place),
-            _ => break,
-        }
-    }
-    // A job keeps the senders that it had. A newcomer between two of them takes a number and is withdrawn, so that
-    // their shares stay as they were.
+/// Leaves a job that resumes the senders that it had, among the `able` machines. A newcomer between two of those takes a
+/// number and is then withdrawn, so that their shares stay as they were.
+pub fn add_none_on_a_resume(machines: &[&Arrival], able: &mut Vec<usize>) {
     if machines.iter().any(|it| resumes(it)) {
         able.truncate(able.iter().rposition(|&at| has_indexed(machines[at])).map_or(0, |last| last + 1));
     }
-    able
 }
 
 #[derive(Default)]

@@ -130,14 +130,6 @@ pub struct Preparation {
     pub takes_progress: bool,
 }
 
-/// The disk under a machine's `--staging`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct StagingRoom {
-    pub bytes: u64,
-    /// The part of the corpus that the worker may need of those bytes. It is 0 if the worker has another disk.
-    pub worker_part: f64,
-}
-
 /// One `reshuffle run`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Arrival {
@@ -174,9 +166,6 @@ pub struct Arrival {
     /// It has just read from the corpus's store, and so may run an automatic sender.
     #[serde(default)]
     pub reads_the_store: bool,
-    /// Its room for a sender's copies. Absent unless the launch has automatic senders.
-    #[serde(default)]
-    pub room: Option<StagingRoom>,
     /// It understands [`FromHead::Spare`].
     #[serde(default)]
     pub may_be_a_spare: bool,

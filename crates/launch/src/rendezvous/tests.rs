@@ -31,7 +31,6 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         incarnation: number,
         share_port: None,
         reads_the_store: false,
-        room: None,
         may_be_a_spare: machines.contains(':'),
         host: format!("host{number}"),
         rank: None,
