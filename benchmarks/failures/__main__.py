@@ -19,7 +19,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[2] / "tests"))
 
-from benchmarks.failures.launch import HOSTS, Cost, Launch
+from benchmarks.failures.launch import HOSTS, LONG_FILL_S, Cost, Launch
 
 from cluster import Process
 
@@ -34,7 +34,7 @@ STANDBYS = ["--masters", 3, "--senders", 3]
 def strike(launch: Launch, fail: Callable[[], object], *, regroups: bool = True) -> Cost:
     if not launch.machines:
         launch.start(HOSTS)
-    launch.await_mid_epoch()
+    launch.await_time_to_fail()
     failed_at = time.monotonic()
     fail()
     return launch.cost_since(failed_at, regroups=regroups)
@@ -56,6 +56,14 @@ def cut(launch: Launch) -> Cost:
     return strike(launch, lambda: launch.network.sh(None, f"ip link set to-{VICTIM} nomaster"))
 
 
+def cut_and_spare(launch: Launch) -> Cost:
+    launch.group_timeout_s = SHORT_GROUP_TIMEOUT_S
+    launch.start(HOSTS)
+    launch.await_time_to_fail()
+    launch.start(NEWCOMER)
+    return cut(launch)
+
+
 def sigterm(launch: Launch) -> Cost:
     return strike(launch, lambda: launch.machines[VICTIM].process.terminate())
 
@@ -64,7 +72,7 @@ def leader(launch: Launch) -> Cost:
     """The lost machine has the leading master, a sender and perhaps a relay, and is not the head."""
     launch.flags += STANDBYS
     launch.start(HOSTS)
-    launch.await_mid_epoch()
+    launch.await_time_to_fail()
     masters = {host: it.nodes()["master"] for host, it in launch.machines.items() if "master" in it.nodes()}
 
     def leads(host: str) -> bool:
@@ -92,7 +100,7 @@ def replacement(launch: Launch) -> Cost:
 
 def spare(launch: Launch) -> Cost:
     launch.start(HOSTS)
-    launch.await_mid_epoch()
+    launch.await_time_to_fail()
     launch.start(NEWCOMER)
     return death(launch)
 
@@ -150,13 +158,25 @@ def head(launch: Launch) -> Cost:
 
 ROWS = {
     it.__name__: it
-    for it in (death, cut, sigterm, leader, replacement, spare, pause, dead_disk, survivors, head)
+    for it in (
+        death,
+        cut,
+        cut_and_spare,
+        sigterm,
+        leader,
+        replacement,
+        spare,
+        pause,
+        dead_disk,
+        survivors,
+        head,
+    )
 }
 
 
-def measure(row: str, transport: str) -> str:
+def measure(row: str, transport: str, *, in_the_fill: bool) -> str:
     with tempfile.TemporaryDirectory(prefix="failures") as folder:
-        launch = Launch(Path(folder), transport)
+        launch = Launch(Path(folder), transport, fails_in_the_fill=in_the_fill)
         try:
             figures = " | ".join(f"{seconds:.1f}" for seconds in vars(ROWS[row](launch)).values())
         except RuntimeError as error:
@@ -171,13 +191,18 @@ def main() -> None:
     parser.add_argument("rows", nargs="*", metavar="ROW", help=f"of {', '.join(ROWS)}; by default all")
     parser.add_argument("--transport", nargs="+", choices=["peers", "relay", "multicast"], default=["peers"])
     parser.add_argument("--at-once", type=int, default=1, help="how many rows run side by side")
+    parser.add_argument(
+        "--in-the-fill",
+        action="store_true",
+        help=f"fail while all ranks wait for a first fill of {LONG_FILL_S} s, whose rest delays the batch",
+    )
     args = parser.parse_args()
     if unknown := set(args.rows) - set(ROWS):
         parser.error(f"no such row: {', '.join(unknown)}")
     runs = [(row, transport) for row in args.rows or ROWS for transport in args.transport]
     print("failure | transport | until the process group is up, s | then until a batch, s | later stalls, s")
     with ThreadPoolExecutor(args.at_once) as pool:
-        for line in pool.map(lambda run: measure(*run), runs):
+        for line in pool.map(lambda run: measure(*run, in_the_fill=args.in_the_fill), runs):
             print(line, flush=True)
 
 

@@ -13,7 +13,9 @@ from cluster import TORCHRUN, Machine, Network, Site, write_corpus
 HOSTS, STEPS, BATCH, SAMPLE_BYTES = "abcd", 20, 8, 32_768
 STEP_S = 0.4
 # A pass over the link takes half of an epoch's training.
-RATE_BITS = round(len(HOSTS) * STEPS * BATCH * SAMPLE_BYTES * 8 / (STEPS * STEP_S / 2))
+PASS_S = STEPS * STEP_S / 2
+# The first fill of a launch that fails while its ranks wait for that.
+LONG_FILL_S = 90
 GIVE_UP_AFTER_S = 700
 
 Event = dict[str, Any]
@@ -29,7 +31,9 @@ class Cost:
 
 
 class Launch:
-    def __init__(self, folder: Path, transport: str) -> None:
+    def __init__(self, folder: Path, transport: str, *, fails_in_the_fill: bool = False) -> None:
+        self.fails_in_the_fill = fails_in_the_fill
+        corpus_bits = len(HOSTS) * STEPS * BATCH * SAMPLE_BYTES * 8
         write_corpus(folder / "corpus", len(HOSTS) * STEPS * BATCH, SAMPLE_BYTES)
         self.folder, self.site = folder, Site(folder)
         self.network = Network(self.site)
@@ -39,7 +43,7 @@ class Launch:
             "--transport",
             transport,
             "--rate",
-            f"{RATE_BITS}bit",
+            f"{round(corpus_bits / (LONG_FILL_S if fails_in_the_fill else PASS_S))}bit",
         ]
         self.machines: dict[str, Machine] = {}
         self.head, self.group_timeout_s = HOSTS[0], 1800
@@ -69,8 +73,14 @@ class Launch:
             time.sleep(0.05)
         return found
 
-    def await_mid_epoch(self) -> None:
-        """Returns halfway through an epoch that is not the first, with all machines at work."""
+    def await_time_to_fail(self) -> None:
+        """Returns halfway through an epoch that is not the first, or once all ranks wait for the first."""
+        if self.fails_in_the_fill:
+            self.await_event(lambda it: it["kind"] == "group" and it["ranks"] == len(HOSTS))
+            time.sleep(2)
+            if any(it["kind"] == "batch" for it in self.events(0)):
+                raise RuntimeError("the fill has ended before the failure")
+            return
         place = {"step": STEPS // 2, "ranks": len(HOSTS)}.items()
         self.await_event(lambda it: place <= it.items() and it["epoch"] > 0, time.monotonic())
 

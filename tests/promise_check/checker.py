@@ -48,7 +48,7 @@ RULES = {
     "erased": "G12",
     "trained_once": "D20 D66 D68",
     "all_epochs": "D68 D99",
-    "launch_goes_on": "D74 D76",
+    "launch_goes_on": "D74 D76 D235",
     "launch_ends": "D74 D79",
     "right_place": "D232 D233",
     "nothing_left": "D75",
@@ -617,7 +617,8 @@ class LaunchChecker(Record):
 
     def check_errors(self):
         """A program that is right is told only that it has lost its worker or its place. Or it hears that
-        the process group's store is gone, which we use too, once ranks have been ended or cut off.
+        the process group's store is gone, which we use too, once ranks have been ended or cut off. Only
+        then may it hear that a machine is lost, and never after a pause or a node's death.
         """
         for error in self.of["error"]:
             faults = [it for it in self.of["fault"] if self.round_at(error["t"])["t"] <= it["t"] < error["t"]]
@@ -627,7 +628,7 @@ class LaunchChecker(Record):
             is_foreign = any(it["t"] < error["t"] < it["until"] for it in self.of["foreign_state"])
             known = ["Unreachable", "Removed", "MembershipMismatch"]
             known += ["SliceExpired"] * was_away + ["StateMismatch"] * is_foreign
-            known += ["StoreLost"] * any(it["what"] in ENDS_RANKS for it in faults)
+            known += ["StoreLost", "MachineLost"] * any(it["what"] in ENDS_RANKS for it in faults)
             if error["error"] not in known:
                 yield "known_errors", error["t"], f"{error['host']} raised {error['error']}: {error['text']}"
 

@@ -71,6 +71,7 @@ class Site:
         self.runs, self.hosts, self.launches, self.etcd = {}, [], 0, None
         # Whether the launch may have more machines than it begins with.
         self.has_room = True
+        self.evict_after_s = EVICT_AFTER_S
         self.seed, self.order, self.begins_anew, self.began = settings["seed"], [], False, 0
 
     def __enter__(self):
@@ -173,7 +174,7 @@ class Site:
 
     def start(self, host):
         settings, store = self.settings, self.hosts[0]
-        flags = f"--evict-after {EVICT_AFTER_S}s --launch-timeout {LAUNCH_TIMEOUT_S}s"
+        flags = f"--evict-after {self.evict_after_s}s --launch-timeout {LAUNCH_TIMEOUT_S}s"
         flags += "".join(f" --{name} {settings['masters']}" for name in ["masters", "senders", "relays"])
         if self.store:
             flags = re.sub(r"--senders \d+", "--senders auto", flags)
@@ -437,6 +438,24 @@ def spare_waits(site):
     takes_over(site, spare, host, name)
 
 
+def lost_in_a_wait(site):
+    """A machine is lost while no rank is in a collective call, and `--evict-after` is of no help."""
+    site.evict_after_s = 3600
+    host, _, _ = launch_anew(site, has_room=True)
+    site.note("fault", what="pause worker", hosts=[host])
+    send(nodes_of("worker", [host]), signal.SIGSTOP)  # All ranks then come to wait for the next epoch.
+    time.sleep(8)
+    if number := site.rng.choice([signal.SIGTERM, signal.SIGKILL, None]):
+        site.note("fault", what=number.name, hosts=[host])
+        site.runs[host].send_signal(number)
+    else:
+        site.cut_power(host)
+    if site.goes_on():
+        site.kill(host)
+        site.evict_after_s = EVICT_AFTER_S
+        preempted(site, signal.SIGKILL)
+
+
 def lost_at_the_start(site):
     preempted(site)
     time.sleep(site.rng.uniform(0, 6))
@@ -665,6 +684,7 @@ ROUNDS = {
     machine_lost: 2,
     replaced: 1,
     spare_waits: 1,
+    lost_in_a_wait: 1,
     lost_at_the_start: 1,
     stopped: 1,
     one_run_ends: 1,
@@ -684,7 +704,7 @@ ROUNDS = {
 
 
 def suits(play, settings):
-    if play in (replaced, spare_waits):
+    if play in (replaced, spare_waits, lost_in_a_wait):
         return settings["is_elastic"]
     if play is etcd_stays_down:
         return settings["etcd"]

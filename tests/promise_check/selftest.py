@@ -246,6 +246,8 @@ def doctored_batches():
         ("known_errors", [*launched(), refusal]),
         (None, [*launched(), killed, lost_store]),
         ("known_errors", [*launched(), killed | {"what": "kill worker"}, lost_store]),
+        (None, [*launched(), killed, lost_store | {"error": "MachineLost"}]),
+        ("known_errors", [*launched(), killed | {"what": "pause"}, lost_store | {"error": "MachineLost"}]),
         ("trained_once", [*launched(), event("second_job", 30, offset=0), step(31, "c", "d", [0], epoch=0)]),
     ]
 

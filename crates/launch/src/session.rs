@@ -27,7 +27,7 @@ use super::{
     operator::{Look, Lookout, Situation},
     rendezvous::{
         Attendee,
-        protocol::{FromHead, LastLaunch, NodeKind, Outsiders, Stage, Start},
+        protocol::{FromHead, LastLaunch, Losses, NodeKind, Outsiders, Stage, Start},
     },
     replace::REPLACED,
     stall::Stalls,
@@ -67,6 +67,8 @@ pub struct Session<'a> {
     /// Why the leading master has last said that this machine should leave, and whether the head has agreed.
     cause_to_leave: Option<String>,
     is_leaving: bool,
+    /// What the command's ranks have been told.
+    published: Losses,
     stalls: Stalls,
     fence: Option<Fence>,
     /// When this process was last told to stop.
@@ -123,6 +125,7 @@ impl<'a> Session<'a> {
             outsiders: Outsiders::default(),
             cause_to_leave: None,
             is_leaving: false,
+            published: Losses::default(),
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
             signalled_at: None,
@@ -308,6 +311,13 @@ impl<'a> Session<'a> {
         self.situation.roll.clone_from(self.attendee.roll());
         // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
+        let losses = &self.situation.roll.losses;
+        if *losses != self.published
+            && self.launch.evicts()
+            && self.launch.folder.publish_losses(losses).is_ok()
+        {
+            self.published.clone_from(losses);
+        }
         let may_move =
             self.start.is_head && self.launch.args.interface.is_none() && !self.address.is_loopback();
         if let Some(address) = self.situation.roll.head_address.filter(|it| may_move && *it != self.address) {

@@ -5,6 +5,7 @@ from reshuffle.torch._buffers import BatchBuffer, collate_buffer
 from reshuffle.torch._dataset import Dataset
 from reshuffle.torch._epoch_loader import EpochLoader
 from reshuffle.torch._image_folder import ImageFolder, ValidationImageFolder
+from reshuffle.torch._losses import MachineLost
 from reshuffle.torch._positions import Tail
 from reshuffle.torch._stateful import load_loader_state
 from reshuffle.torch._stream.stream import Stream
@@ -15,6 +16,7 @@ __all__ = [
     "Dataset",
     "EpochLoader",
     "ImageFolder",
+    "MachineLost",
     "Stream",
     "Tail",
     "ValidationDataset",

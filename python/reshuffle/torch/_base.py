@@ -15,6 +15,7 @@ from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
 from reshuffle.torch._bad_samples import BadSamples, attempt
 from reshuffle.torch._group import KnownGroup, has_process_group
+from reshuffle.torch._losses import note_earlier_losses
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import EarlyRank, Replica
 
@@ -64,7 +65,9 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         """Learns the ranks from the process group, the first time that one exists. A collective call."""
         self._check_group()
         if self._needs_group and has_process_group():
-            self._ranks = Ranks.from_group(self._await(Worker.name), self._await_job().id, group)
+            name, job = self._await(Worker.name), self._await_job()
+            note_earlier_losses(self._socket)
+            self._ranks = Ranks.from_group(name, job.id, group)
             self._needs_group, self._known_group = False, KnownGroup.present(group)
             if group is None:
                 _learnt.setdefault(dist.group.WORLD, {})[self._socket] = self._ranks
@@ -96,6 +99,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         """Finds the ranks that share this one's `dp_rank`, and counts them as one. A collective call."""
         if dp_rank is None or not has_process_group():
             return None
+        note_earlier_losses(self._socket)
         if replica := Replica.gather(self._await(Worker.name), dp_rank):
             self._ranks, self._known_group = replica.ranks, self._known_group or KnownGroup.present()
         return replica

@@ -10,6 +10,7 @@ import torch.distributed as dist
 
 from reshuffle import Error, Job, MembershipMismatch, Progress, StateMismatch, Timeout, Worker
 from reshuffle.torch._group import from_all_ranks
+from reshuffle.torch._losses import check_no_loss
 
 # How long a mismatch must last to count, since a worker hears of a new membership a moment late.
 MISMATCH_GRACE_S = 5.0
@@ -160,6 +161,7 @@ class MembershipWatch:
 
     The wait would otherwise never end, since the job counts on a worker that no rank will ask. A membership
     that `is_named` is waited for, unless one of its workers ceases to be a member meanwhile, by eviction say.
+    It also raises if the process group has lost a machine.
     """
 
     def __init__(
@@ -175,6 +177,7 @@ class MembershipWatch:
         if self._ranks.by_worker is None or progress.waited_s < self._polled_s + POLL_S:
             return
         self._polled_s = progress.waited_s
+        check_no_loss(self._worker.socket, self._ranks.by_worker, progress.waited_s)
         try:
             job = self._worker.job(timeout=0)
         except Timeout:

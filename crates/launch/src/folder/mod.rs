@@ -5,7 +5,8 @@
 //! ```
 //!
 //! `ID.sock` leads to the worker's socket, and is the command's way there. Each `run` makes its own and removes any
-//! other, so that trainers which an earlier one left behind never reach its worker.
+//! other, so that trainers which an earlier one left behind never reach its worker. Once the launch has lost a machine,
+//! `ID.sock.losses` tells the command's ranks of that.
 //!
 //! | module | its part |
 //! |---|---|
@@ -51,12 +52,13 @@ use self::{
 use super::{
     LaunchFlags,
     place::Place,
-    rendezvous::protocol::{LastLaunch, Released, Rival, Start, Vote},
+    rendezvous::protocol::{LastLaunch, Losses, Released, Rival, Start, Vote},
     wait::Wait,
 };
 
 const MANIFEST: &str = "manifest";
 const LOGS: &str = "logs";
+const LOSSES_EXTENSION: &str = "losses";
 
 pub struct MachineFolder {
     pub path: PathBuf,
@@ -109,7 +111,17 @@ impl MachineFolder {
         self.beside.iter().any(|other| other.job == start.job && is_another(other.id))
     }
 
+    /// Tells the ranks that wait for an epoch. They make no collective call, and so would not notice by themselves.
+    pub fn publish_losses(&self, losses: &Losses) -> io::Result<()> {
+        let draft = self.path.join("next").with_extension(LOSSES_EXTENSION);
+        overwrite(&draft, &serde_json::to_vec(losses)?)?;
+        fs::rename(draft, self.socket.with_added_extension(LOSSES_EXTENSION))
+    }
+
     fn replace_sockets(&self) -> io::Result<()> {
+        for stale in self.entries().filter(|path| path.extension().is_some_and(|it| it == LOSSES_EXTENSION)) {
+            _ = fs::remove_file(stale);
+        }
         // A full disk may have no room for a new link.
         if let Some(earlier) =
             self.other_sockets().find(|it| it.read_link().is_ok_and(|to| to == workers_socket()))
@@ -127,9 +139,12 @@ impl MachineFolder {
         symlink(workers_socket(), &self.socket)
     }
 
+    fn entries(&self) -> impl Iterator<Item = PathBuf> {
+        fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.path())
+    }
+
     fn other_sockets(&self) -> impl Iterator<Item = PathBuf> {
-        let paths = fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.path());
-        paths.filter(|path| {
+        self.entries().filter(|path| {
             path.extension() == self.socket.extension() && path.is_symlink() && *path != self.socket
         })
     }

@@ -79,7 +79,7 @@ pub enum FromHead {
     /// [`Stage::Ready`].
     Prepare(Preparation),
     Start(Box<Start>),
-    /// Only to the machines that have a master, which act as the operator.
+    /// The machines that have a master, and act as the operator, get all of it. The others get only its losses.
     Roll(Roll),
     /// The launch can do without this machine, which has asked to leave.
     MayLeave,
@@ -431,6 +431,20 @@ pub struct Roll {
     pub lost_masters: Vec<usize>,
     /// Where other machines reach the head, once any has.
     pub head_address: Option<IpAddr>,
+    #[serde(default)]
+    pub losses: Losses,
+}
+
+/// The machines whose ranks a collective call would miss. Waiting ranks read this as JSON.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Losses {
+    /// Workers whose machines' commands have ended before the launch has, or whose places were given away. Each comes
+    /// with the incarnation of its `run`, since a later machine may have the same name.
+    pub ended: Vec<(String, u64)>,
+    /// Workers whose machines neither the head nor a master has heard for longer than any pause that must be outlasted.
+    /// Each comes with the seconds of that silence.
+    pub silent: BTreeMap<String, u64>,
 }
 
 macro_rules! versioned_message {

@@ -1,6 +1,10 @@
 //! The head's part once the launch has started: taking in machines that come later, and saying when each may go.
 
-use std::{collections::BTreeMap, net::IpAddr, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::IpAddr,
+    time::Duration,
+};
 
 use reshuffle_node::{LinkId, Time};
 use reshuffle_shell::addresses::address_towards;
@@ -9,7 +13,9 @@ use reshuffle_wire::control::{JoiningId, LaunchId};
 use super::{
     SILENT_AFTER, assignment,
     caller::{Answers, Caller},
-    protocol::{Arrival, FromHead, Joining, NodeKind, Outsiders, Roles, Roll, Settings, Stage, Start},
+    protocol::{
+        Arrival, FromHead, Joining, Losses, NodeKind, Outsiders, Roles, Roll, Settings, Stage, Start,
+    },
 };
 
 /// A machine that lives dials again many times within this.
@@ -21,6 +27,10 @@ const KEEPS_ITS_PLACE_FOR: Duration = Duration::from_secs(10);
 const SILENCE_OUTLASTS_A_CUT_BY: Duration = Duration::from_secs(2);
 /// The masters' machines must first have seen that a broken machine should leave, or they would not remove its worker.
 const MAY_LEAVE_AFTER: Duration = Duration::from_secs(2);
+/// Ranks hear of no shorter silence, so that a pause of half a minute ends no wait, whatever their group's timeout.
+const SILENCE_IS_TOLD_AFTER: Duration = Duration::from_secs(45);
+/// How many replaced machines are listed among the losses. Ranks look every second, so they need only the latest.
+const LISTED_PREDECESSORS: usize = 64;
 
 /// How long a machine may be silent.
 #[derive(Clone, Copy)]
@@ -46,6 +56,8 @@ pub struct Running {
     outsiders: Outsiders,
     /// The machines that an operator has removed, and whose names others have taken since.
     turned_away: Vec<(String, Option<JoiningId>)>,
+    /// The last machines whose places others have taken, as in [`Losses::ended`].
+    predecessors: VecDeque<(String, u64)>,
     /// As in [`Roll`].
     head_address: Option<IpAddr>,
 }
@@ -132,6 +144,7 @@ impl Running {
             has_stray_master: false,
             outsiders: Outsiders::default(),
             turned_away: Vec::new(),
+            predecessors: VecDeque::new(),
             head_address,
         }
     }
@@ -193,11 +206,12 @@ impl Running {
                     .push((link, if is_a_spare { FromHead::Spare } else { FromHead::Wait(awaited.into()) }));
             }
         }
+        let losses = self.losses(now);
         for (link, caller) in callers {
             let machine = self.machines.get(&caller.arrival.incarnation);
             answers.extend(
                 machine
-                    .and_then(|machine| self.answer(now, machine, caller, has_a_spare))
+                    .and_then(|machine| self.answer(now, machine, caller, has_a_spare, &losses))
                     .map(|answer| (*link, answer)),
             );
         }
@@ -259,7 +273,9 @@ impl Running {
         machine: &Participant,
         caller: &Caller,
         has_a_spare: bool,
+        losses: &Losses,
     ) -> Option<FromHead> {
+        let with_losses = |roll| Some(FromHead::Roll(Roll { losses: losses.clone(), ..roll }));
         match machine.stage {
             _ if !caller.has_started() => Some(FromHead::Start(Box::new(machine.start.clone()))),
             Stage::Left | Stage::Broken(_) => Some(FromHead::Over),
@@ -270,8 +286,8 @@ impl Running {
             {
                 Some(FromHead::MayLeave)
             }
-            _ if machine.start.roles.has(NodeKind::Master) => Some(FromHead::Roll(self.roll(now))),
-            _ => None,
+            _ if machine.start.roles.has(NodeKind::Master) => with_losses(self.roll(now)),
+            _ => with_losses(Roll::default()),
         }
     }
 
@@ -342,7 +358,26 @@ impl Running {
             silent: silent.map(|machine| machine.start.worker.clone()).collect(),
             lost_masters: successors.filter_map(master_of).collect(),
             head_address: self.head_address,
+            losses: Losses::default(),
         }
+    }
+
+    /// A command that has ended for good is no loss: the launch ends if ranks wait for it.
+    fn losses(&self, now: Time) -> Losses {
+        let mut losses = Losses { ended: self.predecessors.iter().cloned().collect(), ..Losses::default() };
+        for machine in self.members().filter(|it| it.has_begun && !self.has_ended(it)) {
+            let worker = || machine.start.worker.clone();
+            if machine.is_gone(now) || machine.stage == Stage::Failed || machine.stop == Some(Stage::Stopped)
+            {
+                losses.ended.push((worker(), machine.incarnation));
+            } else if let Some(to_the_masters) = self.silence_to_the_masters(machine)
+                && let silence = to_the_masters.min(now.saturating_sub(machine.heard_at))
+                && silence >= SILENCE_IS_TOLD_AFTER
+            {
+                losses.silent.insert(worker(), silence.as_secs());
+            }
+        }
+        losses
     }
 
     /// Ends the launch once no command runs, or once those that do could only wait for ever.
@@ -385,19 +420,26 @@ impl Running {
         abort.or_else(|| self.head().is_gone(now).then_some(FromHead::Alive))
     }
 
+    /// Absent if a master hears its worker. Where no master can say, the head's own view decides.
+    fn silence_to_the_masters(&self, machine: &Participant) -> Option<Duration> {
+        let unheard = self.outsiders.unheard.as_ref();
+        unheard.map_or(Some(Duration::MAX), |unheard| unheard.get(&machine.start.worker).copied())
+    }
+
     /// For a machine that [is absent](Participant::is_absent).
     fn absence_of(&self, now: Time, machine: &Participant) -> Absence {
         if machine.is_gone(now) {
             return Absence::Lasting;
         }
-        let (Outsiders { all, unheard, silent, .. }, worker) = (&self.outsiders, &machine.start.worker);
+        let (Outsiders { all, silent, .. }, worker) = (&self.outsiders, &machine.start.worker);
         let is_no_member = all.contains(worker) || machine.start.is_late() && !machine.has_begun;
         // A launch of a fixed size has no spares. A second machine with a rank is the user's word that the first is to
         // go, even if only its `run` is silent.
         let is_given_up = self.settings.machines.is_fixed() && silent.contains(worker);
-        let to_the_masters = match unheard {
-            Some(unheard) if !is_no_member && !is_given_up => unheard.get(worker).copied(),
-            _ => Some(Duration::MAX),
+        let to_the_masters = if is_no_member || is_given_up {
+            Some(Duration::MAX)
+        } else {
+            self.silence_to_the_masters(machine)
         };
         let is_long_to_the_head = now >= machine.heard_at + KEEPS_ITS_PLACE_FOR + SILENCE_OUTLASTS_A_CUT_BY;
         match to_the_masters {
@@ -478,7 +520,9 @@ impl Running {
         let predecessor = predecessor.map(|it| it.incarnation);
         self.turned_away.extend(removed);
         let worker = match predecessor.and_then(|it| self.machines.remove(&it)) {
-            Some(Participant { start: Start { worker, roles, .. }, stage, .. }) => {
+            Some(Participant { start: Start { worker, roles, .. }, stage, incarnation, .. }) => {
+                self.predecessors.truncate(LISTED_PREDECESSORS - 1);
+                self.predecessors.push_front((worker.clone(), incarnation));
                 self.has_stray_master |=
                     !is_same_folder && stage == Stage::Running && roles.has(NodeKind::Master);
                 // It may have had the last node of a kind.
