@@ -231,10 +231,8 @@ class Checker(Record):
             ):
                 yield "validation_parts", read["t"], f"under {members} {text}"
 
-    def standing(self, worker, start, end):
-        """Between these times: whether the worker can have been a member, whether it can have been none, and
-        the last change that was confirmed before.
-        """
+    def changes_of(self, worker, start, end):
+        """The last change that was confirmed before `start`, and the verbs that may hold until `end`."""
         changes = [
             change for change in self.of["members"] if worker in change["names"] and change["began"] < end
         ]
@@ -249,32 +247,48 @@ class Checker(Record):
                 "text": "",
             }
         )
-        verbs = {last["verb"]} | {change["verb"] for change in changes if change["t"] > last["began"]}
+        return last, {last["verb"]} | {change["verb"] for change in changes if change["t"] > last["began"]}
+
+    def standing(self, worker, start, end):
+        """Between these times: whether the worker can have been a member, whether it can have been none, and
+        the last change that was confirmed before.
+        """
+        last, verbs = self.changes_of(worker, start, end)
         for fault in self.of["fault"]:
             healed = min([heal["t"] for heal in self.of["heal"] if heal["t"] > fault["t"]], default=end)
             # After a cut TCP may back off for as long again.
-            silent_until = min(end, healed + (healed - fault["t"]) + 3)
-            if (
-                worker in fault["silences"]
-                and silent_until > last["began"]
-                and (
-                    silent_until - fault["t"] > self.job["evict_after"] - 1.5
-                    or (
-                        silent_until - fault["t"] > LEFT_OUT_AFTER_S - 1
-                        and self.was_left_out(worker, last["began"], silent_until)
-                    )
-                )
+            backed_off = healed + (healed - fault["t"])
+            silent_until = min(end, backed_off + 3)
+            if worker not in fault["silences"] or silent_until <= last["began"]:
+                continue
+            due_at = max(fault["t"] + LEFT_OUT_AFTER_S - 1, last["began"])
+            if silent_until - fault["t"] > self.job["evict_after"] - 1.5 or self.was_left_out(
+                worker, due_at, min(end, backed_off + 1)
             ):
                 verbs.add("remove")
         return "add" in verbs, "remove" in verbs, last
 
     def was_left_out(self, worker, start, end):
-        """Whether trainers named a membership without the worker, on every machine of that membership."""
-        namers = collections.defaultdict(set)
-        for ask in self.of["ask"]:
-            if start < ask["t"] < end and ask["members"] and worker not in ask["members"]:
-                namers[frozenset(ask["members"])].add(ask["worker"])
-        return any(members <= workers for members, workers in namers.items())
+        """Whether at some time between these, the latest asks of all the other members named just those."""
+        latest = {}
+        asks = [ask for ask in self.of["ask"] if ask["t"] < end] if start < end else []
+        for ask, following in itertools.zip_longest(asks, asks[1:]):
+            latest[ask["worker"]] = frozenset(ask["members"] or ())
+            if following and following["t"] <= start:
+                continue
+            t = max(ask["t"], start)
+            for group in set(latest.values()):
+                is_agreed = group and all(latest.get(name) == group for name in group)
+                outside = self.job["ranks"].keys() - group
+                if is_agreed and worker in outside and all(self.may_be_away(name, t) for name in outside):
+                    return True
+        return False
+
+    def may_be_away(self, worker, t):
+        """Whether the worker may be no member by then, or has been silenced since it was last added."""
+        last, verbs = self.changes_of(worker, t, t)
+        faults = [fault for fault in self.of["fault"] if last["began"] < fault["t"] < t]
+        return "remove" in verbs or any(worker in fault["silences"] for fault in faults)
 
     def check_releases(self):
         reported = set()

@@ -68,6 +68,20 @@ def changed(kind, **fields):
     return events
 
 
+def evicted_early(*asks, silent_s=5):
+    """w2 is cut off at 99, and is then evicted. Each ask is a time, a worker, and the members that it names."""
+    names = [*MEMBERS, "w2"]
+    request = {"rank": 0, "lease": "early", "epoch": 7, "checkpoint": None}
+    return [
+        sound()[0] | {"evict_after": 3600, "members": names, "ranks": dict.fromkeys(names, 1)},
+        *(event("ask", t, worker=worker, members=members, **request) for t, worker, members in asks),
+        event("fault", 99, silences=["w2"], what="cut", hosts=["w2"]),
+        event("heal", 99 + silent_s),
+        *trained(110, 2, {"w0": KEYS[:4], "w1": KEYS[4:]}),
+        event("end", 200),
+    ]
+
+
 def replaced(*times):
     """A replacement gets the last slice of the sound record. The old process gets one at each of `times`."""
     halves = {"w0": KEYS[:4], "w1": KEYS[4:]}
@@ -325,6 +339,10 @@ def main():
         ("change_is_kept", [*sound(), removal, *trained(40, 2, halves)]),
         ("fair_eviction", sound() + trained(40, 2, {"w0": KEYS})),
         ("fair_eviction", [*sound(), error(41, "ask", "Removed")]),
+        (None, evicted_early((100, "w0", MEMBERS), (100, "w1", MEMBERS))),
+        ("fair_eviction", evicted_early((100, "w0", MEMBERS), (100, "w1", MEMBERS), silent_s=0.1)),
+        ("fair_eviction", evicted_early((9, "w0", MEMBERS), (9, "w1", MEMBERS), (40, "w1", None))),
+        ("fair_eviction", evicted_early((100, "w0", ["w0"]))),
         ("left_out_goes", [*sound(), event("expect", 40, rule="left_out_goes", bound=25)]),
         ("broken_leaves", [*sound(), event("broken", 40, worker="w1")]),
         ("broken_leaves", changed("status", should_leave=["w1"])),
