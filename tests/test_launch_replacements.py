@@ -128,6 +128,16 @@ def test_a_spare_that_was_not_needed_exits_with_0_however_late_the_last_command_
     assert "did not need this spare" in spare.log.read_text()
 
 
+def test_a_spare_reports_no_success_if_other_machines_were_stopped_before_their_end(site, corpus):
+    (head, *others), _, spare = launch_with_a_spare(site, corpus)
+    head.tell("exit 0")
+    wait_until(lambda: "keep-command" not in head.nodes(), "its command has ended")
+    for machine in others:
+        machine.process.terminate()
+    assert spare.exit_code() == 2
+    assert "did not need this spare" not in spare.log.read_text()
+
+
 def test_after_a_failure_a_spare_awaits_the_next_launch(site, corpus):
     machines, _, spare = launch_with_a_spare(site, corpus)
     for machine in machines:

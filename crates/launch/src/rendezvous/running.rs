@@ -177,7 +177,7 @@ impl Running {
         if let Some(last_word) = self.last_word(now) {
             let has_succeeded = last_word == FromHead::Over
                 && self.machines.values().any(|machine| machine.stage == Stage::Succeeded)
-                && !self.members().any(|machine| matches!(machine.stage, Stage::Failed | Stage::Broken(_)));
+                && self.members().filter(|it| it.has_begun).all(|machine| machine.stage == Stage::Succeeded);
             // Machines that do not hear this could go on only under a master of their own.
             let is_over_everywhere = self.head().start.needs_the_head
                 || !self.has_stray_master
