@@ -69,7 +69,7 @@ def changed(kind, **fields):
 
 
 def evicted_early(*asks, silent_s=5):
-    """w2 is cut off at 99, and is then evicted. Each ask is a time, a worker, and the members that it names."""
+    """w2 is cut off at 99, and then evicted. Each ask is a time, a worker, and the members it names."""
     names = [*MEMBERS, "w2"]
     request = {"rank": 0, "lease": "early", "epoch": 7, "checkpoint": None}
     return [
