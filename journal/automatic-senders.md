@@ -30,6 +30,38 @@ These were reasoned, and not built.
 - **Letting all begin at once.** Machines that share a cache index under one lock. An automatic sender that took it and then stood still would hold the master's machine for ever. They now begin once that machine has reported its first progress. Their shares are indexed on request meanwhile, so this costs one round trip.
 - **A sender for a machine that joins later.** It would have to index the whole corpus while the job waits, and has no share. Under churn the number of senders therefore falls towards one.
 
+## Room for a share
+
+A tester gave the head a large disk and the other machines small ones. Four jobs that worked with one sender then broke.
+
+| the other machines | one sender | automatic senders |
+|---|---|---|
+| 1.75 slices for everything, Parquet | runs | epoch 0 never came: staged shares took the workers' room |
+| 2.4 slices, Parquet, 3:4 machines | survives a loss | the eviction waited for an operator |
+| homes of 2 MB | 1.0 passes | 4.5 passes for Parquet, 1.8 for tars |
+| homes of 2 MB, `relay` | 18 requests | a request for each sample |
+
+The cause was that a machine got its share before anybody had asked whether it fits. It withdrew only once a write had failed, and the worker's room was not counted at all.
+
+Now each machine brings its room when it arrives. The first sender's machine sizes the shares for every number of senders, by the real deal, and nothing is read until it has.
+The head takes the choice that lacks least room, and of several the one with the most senders (`launch/src/rendezvous/fit.rs`). One sender is always among the choices, and is the outcome if the corpus cannot be listed.
+Without a manifest this costs one more listing, on one machine.
+
+The other options were reasoned, and not built.
+
+- **Each machine decides for itself.** A share's size depends on how many others take one, and every machine would have to list the corpus.
+- **Withdrawing for want of room.** That keeps the numbers, so each withdrawal enlarges the other shares, and may cause the next. Choosing first gives an even deal among those that stay.
+- **A share only where it fits, with no exception.** On equal machines that are slightly short, or that only seem so by the estimate, everything would fall to the first sender, which is then short by far more.
+- **Deleting staged copies as mirrors are deleted.** A sender cannot read rows without them, and would stage them again at once.
+
+A listing does not show how large staged copies and slices will be. We take 1.4 times the files, as for compressed text, and the head checks again by the manifest.
+If a share then does not fit and the first sender can hold everything, all automatic senders go, and their machines delete the copies that are in the worker's way. That costs up to one more pass.
+
+What is left:
+
+- An automatic sender that withdraws for another cause, in a launch of fixed size, leaves its staged share to machines whose room was not checked for it. So does the first sender's loss under several masters, and a source that is added later is staged by all.
+- A relaunch sizes the shares by the manifest, and so may choose other senders than the first launch did by its listing. Shares then move once.
+
 ## Figures
 
 Four machines with ports of 500 Mbit/s, 396 MB of tar shards with samples of 110 KB, a store that answers after 30 ms, and no manifest. Three runs of each, in turn, with a development build on a shared machine.

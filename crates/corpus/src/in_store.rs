@@ -119,7 +119,7 @@ impl Manifest {
     }
 }
 
-fn sources_in_a_store<'a>(
+pub(crate) fn sources_in_a_store<'a>(
     location: &'a Location,
     manifest: &'a Manifest,
     staging: &Path,

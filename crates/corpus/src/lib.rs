@@ -21,7 +21,7 @@
 //! | `mixture` | several named sources as one corpus |
 //! | `sharing` | dividing the files among senders, which ask each other for parts of the manifest and for samples |
 //! | `index`, `serving` | the entry points: making or checking a manifest; staging and opening a corpus |
-//! | `in_store` | what reading a store costs, and what has no mirror |
+//! | `in_store`, `share_sizes` | what reading a store costs, and what has no mirror; the room that shares take |
 //! | `key_list`, `view` | the lists of keys that users give; choosing a view's samples by them, and reading those |
 //! | `inspect` | reading samples by key, with no job |
 //! | [`vet`] | the traits through which indexing has a corpus vetted, and what the vetting may use |
@@ -51,6 +51,7 @@ mod reader;
 mod seal;
 mod selection;
 mod serving;
+mod share_sizes;
 mod sharing;
 mod source;
 mod staging;
@@ -79,8 +80,9 @@ pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
 pub use selection::{Format, Selection, TokenWindow};
 pub use serving::{open, open_among, stage};
+pub use share_sizes::{ShareSize, ShareSizes};
 pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing, expect_reads};
 pub use source::{Patience, StoreRequest, awaited_request, store_bytes, store_requests};
-pub use staging::{Erasure, RoomKeeper, WorkerRoom, mirror_beside};
+pub use staging::{Erasure, RoomKeeper, WorkerRoom, mirror_beside, room_for_copies, unstage_for_the_worker};
 pub use synthetic::Synthetic;
 pub use view::{Lists, ViewDraft};

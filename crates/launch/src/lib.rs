@@ -47,6 +47,7 @@ mod room;
 mod session;
 mod stall;
 mod store_warning;
+mod survey;
 mod wait;
 mod witness;
 

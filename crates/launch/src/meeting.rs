@@ -26,6 +26,7 @@ use super::{
         Attendee, Head, Patience,
         protocol::{Arrival, NodeKind, Settings},
     },
+    survey::Room,
     wait::Wait,
 };
 
@@ -74,6 +75,9 @@ impl Launch {
         let share = self.offer_a_share(&mut arrival)?;
         arrival.reads_the_store =
             share.is_some() && arrival.settings.automatic_senders > 0 && self.reads_the_store();
+        if share.is_some() && arrival.settings.automatic_senders > 0 {
+            arrival.room = self.room()?;
+        }
         let thread = listener.map(|(mut network, port)| {
             head.set_port(port);
             let patience =
@@ -213,6 +217,7 @@ impl Launch {
             released: self.folder.released(),
             share_port: None,
             reads_the_store: false,
+            room: Room::default(),
             may_be_a_spare: !self.place.machines.is_fixed(),
         })
     }

@@ -37,6 +37,7 @@ use super::{
         },
     },
     session::STOP_WITHIN,
+    survey::Survey,
     wait::{ASK_AGAIN_AFTER, FIRST_NOTICE_AFTER, Wait},
 };
 
@@ -67,6 +68,10 @@ struct Findings {
     placeholder: Option<Result<Placeholder>>,
     /// It has been asked to prepare for an automatic sender, and has not withdrawn that itself.
     is_an_automatic_sender: bool,
+    surveying: Option<JoinHandle<Option<Survey>>>,
+    survey: Option<Survey>,
+    /// The user has heard that it has no room for an automatic sender.
+    lacks_room: bool,
     /// The wait for a machine that cannot read the store, and when to ask the store again.
     cut_off: Option<(Wait, Instant)>,
     /// The disks of which the user has heard what the forecast says.
@@ -100,7 +105,9 @@ impl Launch {
             Vec::from_iter(start.roles.0.extract_if(.., |(kind, _)| is_late && *kind != NodeKind::Relay));
         self.check(&start, &found, meeting.head.is_some())?;
         if found.is_an_automatic_sender && !start.roles.has(NodeKind::Sender) {
-            warn_of_withdrawal("it has not indexed the same corpus as the master's machine in time");
+            warn_of_withdrawal(
+                "it has not indexed the same corpus as the master's machine in time, or the staged shares have proved too large",
+            );
         }
         self.folder.check_is_ours_alone()?;
         let clearing = self.folder.clearing_for(&self.args.request(), &start)?;
@@ -306,6 +313,11 @@ impl Launch {
     ) -> Result<Readiness> {
         let is_automatic = self.settings().has_an_automatic_sender(&preparation.roles);
         found.is_an_automatic_sender |= is_automatic;
+        if preparation.lacks_room && !std::mem::replace(&mut found.lacks_room, true) {
+            warn_of_withdrawal(
+                "its staging folder has no room for a share beside the worker; give a --staging on a larger disk",
+            );
+        }
         match self.prepare(preparation, found, meeting) {
             Err(error) if is_automatic => {
                 warn_of_withdrawal(&format!("{error:#}"));
@@ -330,6 +342,9 @@ impl Launch {
         }
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
+        }
+        if preparation.surveys {
+            return Ok(self.await_the_survey(found));
         }
         let own = last.map(|last| last.as_earlier_job(1));
         // Returns what to wait for. A sender's machine may never reach etcd.
@@ -476,7 +491,24 @@ impl Launch {
             predecessor: recorded.as_ref().map(Predecessor::of),
             recipe: Some(Recipe::of(manifest)),
             given_up,
+            survey: (roles.has_first_sender() && self.settings().automatic_senders > 0)
+                .then(|| self.survey_by(manifest).into()),
         }))
+    }
+
+    /// A listing may take minutes, and so has a thread of its own too.
+    fn await_the_survey(self: &Arc<Self>, found: &mut Findings) -> Readiness {
+        if found.survey.is_none() {
+            let launch = self.clone();
+            found.indexes_since.get_or_insert_with(Instant::now);
+            let start = || Signals::kept_from_threads(|| thread::spawn(move || launch.survey()));
+            found.surveying.get_or_insert_with(start);
+            let Some(thread) = found.surveying.take_if(|it| it.is_finished()) else {
+                return Readiness::Indexing;
+            };
+            found.survey = thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause));
+        }
+        Readiness::Reached(Stage::Surveyed(found.survey.clone().map(Box::new)))
     }
 
     /// Fails unless a count of machines is reason enough to go on with `job`, though the line may mean the `other`.

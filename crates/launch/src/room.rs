@@ -13,15 +13,22 @@ use std::{
 };
 
 use anyhow::Result;
-use reshuffle_corpus::{Manifest, RoomKeeper, WorkerRoom, default_staging_root, mirror_beside};
+use reshuffle_corpus::{
+    Location, Manifest, RoomKeeper, WorkerRoom, default_staging_root, mirror_beside, staging_path,
+    unstage_for_the_worker,
+};
 use reshuffle_plan::{DiskLimit, JobSpec};
-use reshuffle_program::{logging, units::show_bytes};
+use reshuffle_program::{flags::JobFlags, logging, units::show_bytes};
 use reshuffle_store::{Disk, FolderDisk, MemoryDisk, file_system_of};
 use reshuffle_wire::access::Role;
 use reshuffle_worker::WorkerRecord;
 use serde::{Deserialize, Serialize};
 
-use super::{Launch, keeper::Signals, rendezvous::protocol::Start};
+use super::{
+    Launch,
+    keeper::Signals,
+    rendezvous::protocol::{NodeKind, Start},
+};
 
 /// What a worker's bookkeeping may add to its budget.
 const BYTES_A_SAMPLE: f64 = 128.0;
@@ -34,10 +41,79 @@ const PAUSE_A_LOOK: u32 = 20;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LocalWorker {
     dir: PathBuf,
+    pub limits: WorkerLimits,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerLimits {
     limit: DiskLimit,
     /// The MIN of `--machines`.
     least_workers: u32,
     may_be_evicted_below: bool,
+}
+
+/// What a worker's budget depends on, of a job.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobSize {
+    epoch_bytes: u64,
+    all_bytes: u64,
+    all_samples: u64,
+    /// One worker's part of the validation split, with as few machines as the launch goes on with.
+    validation_bytes: u64,
+    readers: Option<u32>,
+    spare: f64,
+}
+
+impl JobSize {
+    pub fn of(spec: &JobSpec, fewest_workers: u32) -> Self {
+        Self {
+            epoch_bytes: spec.epoch_bytes(),
+            all_bytes: spec.sizes.all_bytes(),
+            all_samples: spec.sizes.all_samples(),
+            validation_bytes: spec.sizes.ample_validation_part(fewest_workers),
+            readers: spec.grid.as_ref().map(|grid| grid.readers),
+            spare: spec.spare,
+        }
+    }
+
+    /// For a corpus that has yet to be indexed.
+    pub fn estimate(job: &JobFlags, bytes: u64) -> Self {
+        Self {
+            epoch_bytes: bytes,
+            all_bytes: bytes,
+            readers: job.grid.readers,
+            spare: job.spare,
+            ..Self::default()
+        }
+    }
+}
+
+impl WorkerLimits {
+    /// The fewest workers with which a launch of so many `members` goes on.
+    pub fn fewest(&self, members: u32) -> u32 {
+        self.least_workers.min(members).saturating_sub(self.may_be_evicted_below.into()).max(1)
+    }
+
+    /// The most that the worker may hold, with as few machines as the launch goes on with.
+    pub fn most_bytes(&self, job: &JobSize, members: u32) -> u64 {
+        let slice_among = |workers: u32| {
+            let readers = job.readers.unwrap_or(workers);
+            job.epoch_bytes as f64 * f64::from(readers.div_ceil(workers)) / f64::from(readers)
+        };
+        let workers = self.least_workers.min(members).max(1);
+        let with_spare = |spare: f64| {
+            ((1.0 + spare) * slice_among(workers)).max(slice_among(self.fewest(members)))
+                + job.validation_bytes as f64
+        };
+        let budget = match self.limit {
+            DiskLimit::JobSpare => with_spare(job.spare),
+            DiskLimit::OwnSpare(spare) => with_spare(spare),
+            DiskLimit::Bytes(bytes) => bytes as f64,
+        };
+        let share = (budget / job.all_bytes.max(1) as f64).min(1.0);
+        ((share * (job.all_bytes as f64 + BYTES_A_SAMPLE * job.all_samples as f64)) as u64)
+            .saturating_add(BYTES_A_WORKER)
+    }
 }
 
 /// The worker's need, as last worked out.
@@ -48,27 +124,8 @@ pub struct WorkerNeed {
 }
 
 impl LocalWorker {
-    /// The most that it may hold, with as few machines as the launch goes on with.
     fn most_bytes(&self, spec: &JobSpec, members: u32) -> u64 {
-        let sizes = &spec.sizes;
-        let slice_among = |workers: u32| {
-            let readers = spec.grid.as_ref().map_or(workers, |grid| grid.readers);
-            spec.epoch_bytes() as f64 * f64::from(readers.div_ceil(workers)) / f64::from(readers)
-        };
-        let workers = self.least_workers.min(members).max(1);
-        let fewest = (workers - u32::from(self.may_be_evicted_below)).max(1);
-        let with_spare = |spare: f64| {
-            ((1.0 + spare) * slice_among(workers)).max(slice_among(fewest))
-                + sizes.ample_validation_part(fewest) as f64
-        };
-        let budget = match self.limit {
-            DiskLimit::JobSpare => with_spare(spec.spare),
-            DiskLimit::OwnSpare(spare) => with_spare(spare),
-            DiskLimit::Bytes(bytes) => bytes as f64,
-        };
-        let share = (budget / sizes.all_bytes().max(1) as f64).min(1.0);
-        (share * (sizes.all_bytes() as f64 + BYTES_A_SAMPLE * sizes.all_samples() as f64)) as u64
-            + BYTES_A_WORKER
+        self.limits.most_bytes(&JobSize::of(spec, self.limits.fewest(members)), members)
     }
 
     /// `None` until the worker has saved a job's record.
@@ -80,7 +137,7 @@ impl LocalWorker {
         Some(self.most_bytes(&decisions.spec, decisions.roster.members.count()))
     }
 
-    fn is_on(&self, disk: &fs::File) -> bool {
+    pub(super) fn is_on(&self, disk: &fs::File) -> bool {
         let own = self.dir.ancestors().find_map(|it| fs::File::open(it).ok());
         match (own.as_ref().and_then(file_system_of), file_system_of(disk)) {
             (Some(a), Some(b)) => a.id == b.id || a.id == b.id_of_overlays || b.id == a.id_of_overlays,
@@ -120,12 +177,27 @@ impl WorkerNeed {
 
 impl Launch {
     pub(super) fn local_worker(&self) -> Result<LocalWorker> {
-        Ok(LocalWorker {
-            dir: std::path::absolute(self.folder.node_dir(Role::Worker))?,
+        let dir = std::path::absolute(self.folder.node_dir(Role::Worker))?;
+        Ok(LocalWorker { dir, limits: self.worker_limits() })
+    }
+
+    pub(super) fn worker_limits(&self) -> WorkerLimits {
+        WorkerLimits {
             limit: self.args.worker.disk_limit(),
             least_workers: self.place.machines.min as u32,
             may_be_evicted_below: self.place.machines.is_fixed() && self.evicts(),
-        })
+        }
+    }
+
+    /// The staging folder of the corpus, or of each of its sources.
+    pub(super) fn staging_folders(&self) -> Vec<PathBuf> {
+        let (corpus, root) = (self.args.corpus(), self.staging_root());
+        match &corpus.location {
+            Location::Mixture(sources) => (sources.iter())
+                .map(|it| staging_path(&root, &it.location, &sources.selection_for(it, &corpus.selection)))
+                .collect(),
+            _ => vec![corpus.staging_path()],
+        }
     }
 
     fn staging_root(&self) -> PathBuf {
@@ -155,8 +227,25 @@ impl Launch {
             need.bytes.lock().unwrap().0 = need.worker.most_bytes(spec, start.members.count());
         }
         make_way(&mut RoomKeeper::new(self.staging_root()));
+        if self.settings().automatic_senders > 0 && !start.roles.has(NodeKind::Sender) {
+            self.unstage(need, start);
+        }
         if let Some((manifest, spec)) = manifest.zip(spec) {
             self.warn_of_reads_from_the_store(start, &manifest, &spec);
+        }
+    }
+
+    /// The machine may have staged a share before it lost its automatic sender, or in an earlier launch.
+    fn unstage(&self, need: &WorkerNeed, start: &Start) {
+        if let Some(job) = &start.job_size {
+            need.bytes.lock().unwrap().0 = need.worker.limits.most_bytes(job, start.members.count());
+        }
+        let bytes = unstage_for_the_worker(&self.staging_folders());
+        if bytes > 0 {
+            logging::notice(&format!(
+                "deleted {} of staged copies, to keep room for the worker",
+                show_bytes(bytes)
+            ));
         }
     }
 }

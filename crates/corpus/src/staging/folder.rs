@@ -27,7 +27,7 @@ use crate::{
 
 /// Whoever keeps samples erased in a folder has a shared lock on this file there.
 const KEPT_ERASED: &str = "erased";
-const COPY_EXTENSION: &str = "samples";
+pub(super) const COPY_EXTENSION: &str = "samples";
 pub(super) const MIRROR_EXTENSION: &str = "mirror";
 const UNFINISHED_EXTENSION: &str = "unfinished";
 /// Where locks cannot show that nobody is writing a copy, it must have lain unchanged for so long.
@@ -242,7 +242,7 @@ pub(super) fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
 }
 
-fn root_of(folder: &Path) -> &Path {
+pub(super) fn root_of(folder: &Path) -> &Path {
     folder.parent().filter(|root| !root.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

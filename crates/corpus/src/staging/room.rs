@@ -14,11 +14,11 @@ use std::{
 };
 
 use reshuffle_folder::{belongs_to_another_user, refuse_planted};
-use rustix::fs::{StatVfs, fstatvfs};
+use rustix::fs::{Access, StatVfs, access, fstatvfs};
 
 use super::{
     contents,
-    folder::{MIRROR_EXTENSION, StagingFolder, entries, is_unfinished},
+    folder::{COPY_EXTENSION, MIRROR_EXTENSION, StagingFolder, entries, is_unfinished, root_of},
 };
 
 /// A disk whose worker is known keeps one byte in so many free. Mirrors are deleted once under half of that is left.
@@ -88,6 +88,42 @@ impl RoomKeeper {
         self.listed = Some((Instant::now(), (!is_hopeless).then_some(margin / 2)));
         freed
     }
+}
+
+/// The bytes that the worker and the copies in these staging folders may take together, and an open folder on their disk.
+/// `None` if nothing can be staged there. The folders have one root, and need not exist.
+pub fn room_for_copies(folders: &[PathBuf]) -> Option<(u64, fs::File)> {
+    let root = std::path::absolute(root_of(folders.first()?)).ok()?;
+    let nearest =
+        root.ancestors().find(|it| it.exists()).filter(|it| access(*it, Access::WRITE_OK).is_ok())?;
+    let disk = fs::File::open(nearest).ok()?;
+    let worker = WORKER.get().map(|ask| ask(&disk)).unwrap_or_default();
+    let staged = staged_copies(folders).map(|it| bytes_on_disk(&it)).sum::<u64>();
+    let bytes = free_bytes(&disk)? + Mirrors::under(&root).bytes + staged + worker.held_bytes;
+    Some((bytes - bytes / BYTES_A_FREE_BYTE, disk))
+}
+
+/// Deletes the staged copies in these folders for as long as the worker lacks room, and returns their bytes. The machine must
+/// run no sender for them.
+pub fn unstage_for_the_worker(folders: &[PathBuf]) -> u64 {
+    let is_in_the_way = |copy: &PathBuf| {
+        let Some((disk, ask)) = fs::File::open(copy).ok().zip(WORKER.get()) else { return false };
+        free_bytes(&disk).is_some_and(|free| free < ask(&disk).lacking_bytes)
+    };
+    let delete = |copy: PathBuf| {
+        let bytes = bytes_on_disk(&copy);
+        fs::remove_file(&copy).map_or(0, |()| bytes)
+    };
+    staged_copies(folders).take_while(is_in_the_way).map(delete).sum()
+}
+
+fn staged_copies(folders: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
+    let files = folders.iter().filter(|it| is_ours(it)).flat_map(|it| entries(it));
+    files.filter(|path| path.extension().is_some_and(|it| it == COPY_EXTENSION))
+}
+
+fn bytes_on_disk(path: &Path) -> u64 {
+    fs::symlink_metadata(path).map_or(0, |it| it.blocks() * 512)
 }
 
 /// Deletes so many bytes of mirrors under `root`, for something that a job cannot do without.
@@ -196,7 +232,7 @@ impl Mirrors {
             let (mut found, mut lists) = (Vec::new(), BTreeMap::new());
             for path in entries(&folder) {
                 if is_mirror(&path) || is_unfinished(&path) {
-                    let bytes = fs::symlink_metadata(&path).map_or(0, |it| it.blocks() * 512);
+                    let bytes = bytes_on_disk(&path);
                     all.bytes += bytes;
                     found.extend(is_mirror(&path).then_some((path, bytes)));
                 } else if let Some((copy, _)) = contents::subjects(&path) {

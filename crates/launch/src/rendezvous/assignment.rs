@@ -16,7 +16,8 @@ use super::protocol::{
 };
 
 /// Gives each kind of node to the first machines that have its credentials, or says which are lacking. If the job
-/// `needs_kept_manifests`, only machines that have those read the corpus.
+/// `needs_kept_manifests`, only machines that have those read the corpus. Every machine that could run an automatic sender gets
+/// one, and the head then chooses among them.
 pub fn roles(
     machines: &[&Arrival],
     settings: &Settings,
@@ -39,7 +40,9 @@ pub fn roles(
     }
     // Senders that cannot answer each other would each read all of the corpus.
     let shares = |at: usize| machines[at].share_port.is_some();
-    if (0..machines.len()).all(|at| !roles[at].has(NodeKind::Sender) || shares(at)) {
+    if settings.automatic_senders > 0
+        && (0..machines.len()).all(|at| !roles[at].has(NodeKind::Sender) || shares(at))
+    {
         let mut able = Vec::from_iter((0..machines.len()).filter(|&at| {
             let Arrival { may_run, reads_the_store, has_manifest, .. } = machines[at];
             may_run.contains(&NodeKind::Sender)
@@ -49,7 +52,7 @@ pub fn roles(
                 && !roles[at].has(NodeKind::Sender)
         }));
         able.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
-        for (number, at) in (settings.senders..settings.most_senders()).zip(able) {
+        for (number, at) in (settings.senders..).zip(able) {
             roles[at].0.push((NodeKind::Sender, number));
         }
     }

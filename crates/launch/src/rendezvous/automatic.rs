@@ -1,4 +1,4 @@
-//! The head's watch over automatic senders while the machines index. The launch does without any that fails, stands
+//! The head's choice of automatic senders, and its watch over them while the machines index. The launch does without any that fails, stands
 //! still or finds another corpus, and that sender's machine stays a worker.
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
@@ -7,8 +7,10 @@ use reshuffle_node::Time;
 
 use super::{
     caller::Caller,
+    fit::Fit,
     protocol::{NodeKind, Roles, Settings, Stage},
 };
+use crate::survey::{Room, Survey};
 
 /// How long an automatic sender may wait for the store, once the machines that the launch needs are prepared.
 const WAITS_FOR_THE_STORE_FOR: Duration = Duration::from_secs(10);
@@ -17,6 +19,10 @@ const STANDS_STILL_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct AutomaticSenders {
+    /// The first sender's machine has answered the call for a survey.
+    is_surveyed: bool,
+    /// Its first answer, which stands, so that no share moves.
+    survey: Option<Box<Survey>>,
     /// The incarnations of the machines that are to run none.
     withdrawn: BTreeSet<u64>,
     /// The first master's machine has begun to index.
@@ -25,7 +31,56 @@ pub struct AutomaticSenders {
     awaited_since: Option<Time>,
 }
 
+/// The first sender's machine, and those of the automatic senders in the order of their numbers.
+fn places_of_senders(roles: &[Roles]) -> Option<(usize, Vec<usize>)> {
+    let mut places = Vec::from_iter((0..roles.len()).filter(|&at| roles[at].has(NodeKind::Sender)));
+    places.sort_by_key(|&at| roles[at].number_of(NodeKind::Sender));
+    places.split_first().map(|(first, others)| (*first, others.to_vec()))
+}
+
+fn rooms_at<'a>(places: &[usize], machines: &[&'a Caller]) -> Vec<&'a Room> {
+    places.iter().map(|&at| &machines[at].arrival.room).collect()
+}
+
 impl AutomaticSenders {
+    pub fn note(&mut self, stage: &Stage) {
+        if let (Stage::Surveyed(survey), false) = (stage, self.is_surveyed) {
+            (self.is_surveyed, self.survey) = (true, survey.clone());
+        }
+    }
+
+    /// Whether nothing may be read yet, since the shares' sizes are unknown.
+    pub fn awaits_a_survey(&self, settings: &Settings, roles: &[Roles]) -> bool {
+        !self.is_surveyed && roles.iter().any(|it| settings.has_an_automatic_sender(it))
+    }
+
+    /// Leaves in the `roles` only the automatic senders that fit. Returns the places of the machines that lack room.
+    pub fn choose(&self, settings: &Settings, machines: &[&Caller], roles: &mut [Roles]) -> Vec<usize> {
+        let Some((first, mut others)) = places_of_senders(roles).filter(|_| settings.automatic_senders > 0)
+        else {
+            return Vec::new();
+        };
+        others.iter().for_each(|&at| roles[at] = settings.needed_of(&roles[at]));
+        let Some(survey) = &self.survey else { return Vec::new() };
+        let fit = Fit { survey, machines: machines.len(), first: &machines[first].arrival.room };
+        let chosen = fit.choose(&rooms_at(&others, machines), settings.most_senders());
+        for (number, &at) in (1..).zip(&chosen) {
+            roles[others[at]].0.push((NodeKind::Sender, number));
+        }
+        others.retain(|&at| !roles[at].has(NodeKind::Sender) && chosen.len() < settings.automatic_senders);
+        others
+    }
+
+    /// A listing only hints at the size of staged copies. If the true ones do not fit, the first sender goes on alone.
+    fn review_the_room(&mut self, machines: &[&Caller], roles: &[Roles]) {
+        let Some((first, others)) = places_of_senders(roles) else { return };
+        let Stage::Prepared { survey: Some(survey), .. } = &machines[first].stage else { return };
+        let fit = Fit { survey, machines: machines.len(), first: &machines[first].arrival.room };
+        if fit.is_better_alone(&rooms_at(&others, machines)) {
+            self.withdrawn.extend(others.iter().map(|&at| machines[at].arrival.incarnation));
+        }
+    }
+
     /// Notes which senders the launch must do without. `roles` has one entry for each of the `machines`.
     pub fn review(
         &mut self,
@@ -36,6 +91,7 @@ impl AutomaticSenders {
         round: u64,
         has_listed_again: bool,
     ) {
+        self.review_the_room(machines, roles);
         let each = || machines.iter().zip(roles);
         let job_of = |caller: &Caller| match caller.stage {
             Stage::Prepared { job, round: theirs, .. } if theirs == round => Some(job),

@@ -190,10 +190,16 @@ impl Head {
         let (earlier_jobs, records) = (assignment::earlier_jobs(&arrivals), assignment::records(&arrivals));
         let round =
             arrivals.iter().fold(first_round, |round, machine| machine.incarnation.wrapping_add(round));
-        let mut senders = assignment::senders(&arrivals, &roles);
         let (mut automatic, callers) =
             (self.automatic.borrow_mut(), Vec::from_iter(machines.iter().map(|it| it.1)));
-        automatic.review(now, &self.settings, &callers, &roles, round, self.lists_again.get());
+        let awaits_a_survey = automatic.awaits_a_survey(&self.settings, &roles);
+        let lack_room = automatic.choose(&self.settings, &callers, &mut roles);
+        let mut senders = assignment::senders(&arrivals, &roles);
+        if awaits_a_survey {
+            roles.iter_mut().filter(|it| !it.has_first_sender()).for_each(|it| it.0.clear());
+        } else {
+            automatic.review(now, &self.settings, &callers, &roles, round, self.lists_again.get());
+        }
         automatic.withdraw(&self.settings, &callers, &mut roles, &mut senders);
         // The store's treatment of an automatic sender is no reason to end the launch.
         let must_read = |roles: &Roles| self.settings.needed_of(roles).reads_the_corpus();
@@ -204,7 +210,8 @@ impl Head {
             }
             _ => None,
         });
-        for ((link, caller), roles) in machines.iter().zip(&roles) {
+        for (at, ((link, caller), roles)) in machines.iter().zip(&roles).enumerate() {
+            let surveys = awaits_a_survey && roles.has_first_sender();
             let last_may_go_on =
                 caller.arrival.last.as_ref().is_some_and(|last| may_go_on.contains(&last.id));
             let (roles, earlier_jobs) =
@@ -234,9 +241,14 @@ impl Head {
                     lists_again: self.lists_again.get(),
                     waits_for_the_store,
                     takes_progress: true,
+                    surveys,
+                    lacks_room: lack_room.contains(&at),
                     senders: if is_a_reader { senders.clone() } else { Vec::new() },
                 }),
             ));
+        }
+        if awaits_a_survey {
+            return Ok(None);
         }
         let agreed = agreed_job(&machines, &roles, round);
         if agreed.is_err() && !self.lists_again.replace(true) {
@@ -322,6 +334,10 @@ fn participants(
         }
         _ => (None, None, None, &[][..]),
     };
+    let job_size = machines.iter().find_map(|(_, it)| match &it.stage {
+        Stage::Prepared { survey: Some(survey), .. } => Some(&survey.job),
+        _ => None,
+    });
     let takes_over_from =
         predecessor.filter(|it| !succession::have_all_left(arrivals, it)).map(|it| it.most_machines);
     let names = assignment::names(arrivals, job.id, recorded)?;
@@ -349,6 +365,7 @@ fn participants(
             launch,
             job,
             recipe: recipe.cloned(),
+            job_size: job_size.cloned(),
             members,
             masters,
             senders: if roles.has(NodeKind::Sender) { senders.to_vec() } else { Vec::new() },
@@ -410,6 +427,7 @@ impl Machine for Head {
                     let own = caller.arrival.last.as_ref().filter(|_| caller.arrival.has_manifest);
                     caller.gave_up = own.map(|last| last.job).filter(|job| given_up.contains(job));
                 }
+                self.automatic.get_mut().note(&stage);
                 if stage != caller.stage {
                     caller.stage_since = now;
                 }

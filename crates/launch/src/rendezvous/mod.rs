@@ -9,7 +9,7 @@
 //! | `attendee` | a machine's link to the head |
 //! | `head`, `caller` | gathering the machines until the launch can start |
 //! | `assignment` | which machine gets which worker's name and which other nodes |
-//! | `automatic` | which automatic senders the launch must begin without |
+//! | `fit`, `automatic` | which machines have room for automatic senders, and which of those the launch must begin without |
 //! | `succession` | the launch's id, and which earlier launches may go on beside it |
 //! | `running` | machines that come or go after the start, and when the launch is over |
 //! | `awake` | how much time has passed while this process was not suspended |
@@ -19,6 +19,7 @@ mod attendee;
 mod automatic;
 mod awake;
 mod caller;
+mod fit;
 mod head;
 pub mod protocol;
 mod running;

@@ -21,7 +21,11 @@ use reshuffle_wire::{
 use serde::{Deserialize, Serialize};
 
 pub use crate::last_launch::{EarlierJob, LastLaunch, Recipe};
-use crate::place::{JobMarks, MachineCount};
+use crate::{
+    place::{JobMarks, MachineCount},
+    room::JobSize,
+    survey::{Room, Survey},
+};
 
 #[derive(Serialize, Deserialize)]
 pub enum ToHead {
@@ -125,6 +129,10 @@ pub struct Preparation {
     pub senders: Vec<SocketAddr>,
     /// The head understands [`Stage::Indexing`].
     pub takes_progress: bool,
+    /// The machine is to read nothing yet, and to answer with [`Stage::Surveyed`].
+    pub surveys: bool,
+    /// The machine gets no automatic sender for want of room.
+    pub lacks_room: bool,
 }
 
 /// One `reshuffle run`.
@@ -163,6 +171,9 @@ pub struct Arrival {
     /// It has just read from the corpus's store, and so may run an automatic sender.
     #[serde(default)]
     pub reads_the_store: bool,
+    /// Its room for a share, under `--senders auto`.
+    #[serde(default)]
+    pub room: Room,
     /// It understands [`FromHead::Spare`].
     #[serde(default)]
     pub may_be_a_spare: bool,
@@ -288,6 +299,10 @@ impl Roles {
         self.has(NodeKind::Master) || self.has(NodeKind::Sender)
     }
 
+    pub fn has_first_sender(&self) -> bool {
+        self.0.contains(&(NodeKind::Sender, 0))
+    }
+
     pub fn has_first_master(&self) -> bool {
         self.0.contains(&(NodeKind::Master, 0))
     }
@@ -304,6 +319,8 @@ pub enum Stage {
     LacksManifest,
     /// It has come so far. Only for a head that [takes this](Preparation::takes_progress).
     Indexing(Indexing),
+    /// It has sized the senders' shares, or has failed to.
+    Surveyed(Option<Box<Survey>>),
     /// It cannot do an automatic sender's part, and is to be given no such sender.
     Withdrawn,
     /// Its indexing waits out what looks like an outage.
@@ -318,6 +335,9 @@ pub enum Stage {
         recipe: Option<Recipe>,
         /// Those of the machines' jobs that the line gives up.
         given_up: Vec<Job>,
+        /// The true sizes, from the first sender's machine under `--senders auto`.
+        #[serde(default)]
+        survey: Option<Box<Survey>>,
     },
     /// Its nodes run. A machine that came late may have been unable to start a master or sender that it was given.
     Started {
@@ -345,6 +365,9 @@ pub struct Start {
     pub launch: LaunchId,
     pub job: Job,
     pub recipe: Option<Recipe>,
+    /// Present under `--senders auto`.
+    #[serde(default)]
+    pub job_size: Option<JobSize>,
     pub members: Membership,
     pub masters: Vec<SocketAddr>,
     /// Where the senders answer each other, by their numbers. Empty unless they share the corpus. One that has withdrawn

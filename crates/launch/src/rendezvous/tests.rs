@@ -31,6 +31,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         incarnation: number,
         share_port: None,
         reads_the_store: false,
+        room: Default::default(),
         may_be_a_spare: machines.contains(':'),
         host: format!("host{number}"),
         rank: None,
@@ -130,6 +131,7 @@ fn prepared(last: u64) -> Stage {
         round: (0..=last).sum(),
         recorded: None,
         recipe: None,
+        survey: None,
     }
 }
 
@@ -389,6 +391,7 @@ fn with_automatic_senders() -> Meeting {
     };
     let mut meeting = Meeting::headed_by("2:4", &able(0));
     (0..4).for_each(|machine| meeting.say(machine, &ToHead::Arrive(able(machine).into(), None)));
+    meeting.say(0, &ToHead::Report(Stage::Surveyed(Some(super::fit::tests::survey(0, 0, 2).into()))));
     meeting
 }
 

@@ -1,0 +1,137 @@
+//! Chooses the automatic senders by the room that their machines have for their shares.
+//!
+//! The choice is the one that lacks the least room, and of several the one with the most senders. The first sender alone is
+//! always among the choices. So if it can hold everything, no machine gets a share that does not fit.
+//! See journal/automatic-senders.md.
+
+use std::cmp::Reverse;
+
+use reshuffle_corpus::ShareSize;
+
+use crate::survey::{Room, Survey};
+
+/// The bytes that do not fit, gravest first. A job cannot do without staged copies, whereas a missing mirror costs requests.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Lack {
+    /// These two are of the machine that lacks most.
+    staged: u64,
+    staged_after_losses: u64,
+    /// This is the sum over all machines.
+    mirrors: u64,
+}
+
+impl Lack {
+    fn beside(self, other: Self) -> Self {
+        Self {
+            staged: self.staged.max(other.staged),
+            staged_after_losses: self.staged_after_losses.max(other.staged_after_losses),
+            mirrors: self.mirrors.saturating_add(other.mirrors),
+        }
+    }
+}
+
+pub struct Fit<'a> {
+    pub survey: &'a Survey,
+    pub machines: usize,
+    /// That of the first sender's machine.
+    pub first: &'a Room,
+}
+
+impl Fit<'_> {
+    /// The places among the `candidates` of those that become senders 1, 2 and so on. Earlier ones are preferred.
+    pub fn choose(&self, candidates: &[&Room], most_senders: usize) -> Vec<usize> {
+        let choice_of = |senders: usize| {
+            let (mut lack, mut chosen) = (self.lack_of(0, senders, self.first)?, Vec::new());
+            for number in 1..senders {
+                let left = (0..candidates.len()).filter(|at| !chosen.contains(at));
+                let (own, at) =
+                    left.filter_map(|at| Some((self.lack_of(number, senders, candidates[at])?, at))).min()?;
+                lack = lack.beside(own);
+                chosen.push(at);
+            }
+            Some((lack, chosen))
+        };
+        let best =
+            (1..=most_senders).filter_map(choice_of).min_by_key(|(lack, it)| (*lack, Reverse(it.len())));
+        best.map(|(_, chosen)| chosen).unwrap_or_default()
+    }
+
+    /// Whether the first sender alone has room for the staged copies, and some of these `others` have none for theirs.
+    pub fn is_better_alone(&self, others: &[&Room]) -> bool {
+        let stages = |number, senders, room| {
+            self.lack_of(number, senders, room).is_none_or(|it| it.staged_after_losses == 0)
+        };
+        stages(0, 1, self.first)
+            && !(1..).zip(others).all(|(number, it)| stages(number, others.len() + 1, it))
+    }
+
+    /// `None` if the survey has no such share.
+    fn lack_of(&self, number: usize, senders: usize, room: &Room) -> Option<Lack> {
+        let shares = self.survey.shares.0.get(senders - 1)?;
+        let ShareSize { staged_bytes, mirror_bytes } = *shares.get(number)?;
+        // All files of a lost sender may fall to one other. The first is not counted as lost, since the launch needs it.
+        let others = shares.iter().enumerate().skip(1).filter(|(other, _)| *other != number);
+        let mut others = Vec::from_iter(others.map(|(_, it)| it.staged_bytes));
+        others.sort_unstable_by_key(|&bytes| Reverse(bytes));
+        others.truncate(self.machines.saturating_sub(self.survey.fewest_machines));
+        let room = room.beyond_the_worker(&self.survey.job);
+        Some(Lack {
+            staged: staged_bytes.saturating_sub(room),
+            staged_after_losses: others
+                .into_iter()
+                .fold(staged_bytes, u64::saturating_add)
+                .saturating_sub(room),
+            mirrors: mirror_bytes.saturating_sub(room.saturating_sub(staged_bytes)),
+        })
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use reshuffle_corpus::ShareSizes;
+
+    use super::*;
+    use crate::room::JobSize;
+
+    /// Even shares of a corpus, for up to four senders.
+    pub fn survey(staged_bytes: u64, mirror_bytes: u64, fewest_machines: usize) -> Survey {
+        let shares = |count: u64| {
+            vec![
+                ShareSize { staged_bytes: staged_bytes / count, mirror_bytes: mirror_bytes / count };
+                count as usize
+            ]
+        };
+        Survey { shares: ShareSizes((1..=4).map(shares).collect()), job: JobSize::default(), fewest_machines }
+    }
+
+    fn chosen(survey: &Survey, bytes: [u64; 4]) -> Vec<usize> {
+        let [first, others @ ..] = bytes.map(|bytes| Room { bytes, worker: None });
+        Fit { survey, machines: 4, first: &first }.choose(&others.each_ref(), 4)
+    }
+
+    #[test]
+    fn beside_a_roomy_first_sender_only_machines_with_room_get_shares() {
+        for survey in [survey(120, 0, 4), survey(0, 120, 4)] {
+            assert_eq!(chosen(&survey, [120, 30, 30, 30]), [0, 1, 2]);
+            assert_eq!(chosen(&survey, [120, 40, 29, 40]), [0, 2]);
+            assert_eq!(chosen(&survey, [120, 39, 29, 60]), [2]);
+            assert!(chosen(&survey, [120, 59, 29, 39]).is_empty());
+        }
+        assert_eq!(chosen(&survey(0, 0, 4), [120, 0, 0, 0]), [0, 1, 2]);
+    }
+
+    #[test]
+    fn equal_machines_all_get_shares() {
+        for survey in [survey(120, 0, 4), survey(0, 120, 4), survey(120, 0, 2), survey(120, 0, 1)] {
+            for room in [0, 20, 30, 45, 200] {
+                assert_eq!(chosen(&survey, [room; 4]), [0, 1, 2], "with {room}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_machine_needs_room_for_the_staged_shares_of_those_that_may_be_lost() {
+        assert_eq!(chosen(&survey(120, 0, 3), [120, 60, 60, 60]), [0, 1, 2]);
+        assert!(chosen(&survey(120, 0, 3), [120, 59, 59, 59]).is_empty());
+    }
+}
