@@ -404,9 +404,7 @@ impl Sender {
 
     /// Keeps no worker waiting for reads that fail or hang. The master takes the stream away on hearing of them.
     fn give_up_reads(&mut self, now: Time, out: &mut Outbox) {
-        // Large ranges that share a slow port all end late, so their bytes count while they arrive.
-        let progress = self.pool.reads_made().map(|reads| reads + (self.store_traffic)().bytes);
-        self.watchdog.watch(now, progress.filter(|_| self.is_reading()));
+        self.watchdog.watch(now, self.pool.reads_made().filter(|_| self.is_reading()));
         self.labels.give_up_if_hung(now, &mut *self.transport, out);
         if self.watchdog.hangs() {
             self.repairs.end_waiting(&mut *self.transport, out);

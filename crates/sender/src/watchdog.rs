@@ -24,7 +24,7 @@ impl ReadWatchdog {
         Self { subject, patience: FIRST_PATIENCE, reads_made: 0, waiting_since: None, hangs: false }
     }
 
-    /// Takes a count that rises while reads get on. It is absent while none is under way.
+    /// Takes the count of reads that have ended. It is absent while none is under way.
     pub fn watch(&mut self, now: Time, reads_made: Option<u64>) {
         let since = self.waiting_since.filter(|_| reads_made == Some(self.reads_made));
         self.waiting_since = reads_made.map(|_| since.unwrap_or(now));
