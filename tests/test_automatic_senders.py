@@ -33,7 +33,7 @@ class Store:
             "AWS_ENDPOINT_URL": os.environ["AWS_ENDPOINT_URL"],
         }
         place = ("--machines", machines, "--machine-rank", "abcd".index(host))
-        return self.site.start(host, "--corpus", "s3://bucket", *AUTO, *place, *flags, **usual | options)
+        return self.site.start(host, "--corpus", "s3://bucket", *place, *flags, **usual | options)
 
     def files_read_by(self, host):
         return {key for method, key in self.logs[host] if method == "GET" and key}

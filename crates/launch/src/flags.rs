@@ -72,9 +72,7 @@ pub struct LaunchFlags {
     pub worker: WorkerFlags,
     /// How many of the machines run a sender. With 0, start senders elsewhere. `auto` is up to 16 of those that can read
     /// the corpus's store, and 1 for a folder or with --rate
-    // `auto` divides the time to index and read a store by the number of senders. It is off until it has been tried
-    // on a real S3 server. Turn it on for a corpus in a store. See journal/automatic-senders.md.
-    #[arg(long, value_name = "N|auto", default_value = "1")]
+    #[arg(long, value_name = "N|auto", default_value = "auto")]
     pub senders: SenderCount,
     /// How many run a relay, if the transport needs any. With 0, start relays elsewhere [default: as many as run both a master and a sender, or 1]
     #[arg(long, value_name = "N")]
