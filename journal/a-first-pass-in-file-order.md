@@ -47,6 +47,8 @@ These are from `benchmarks/cold_start`, with four machines and four senders, une
 With the early start, epoch 0 ended after 12.4 to 12.9 s, and after 13.6 s at 16 KB. Its first batch took 1.5 to 1.6 times WebDataset's here, but 4.8 and 5.2 s against 4.6 s in the setting of the table above,
 whose disks are not in memory. The cause of the difference has not been found. Eight machines on those four cores took 13.8 s against 8.7 s, which says little, since they were short of cores.
 
+With a manifest, `tests/test_store_passes.py` holds every format of shards to 1.05 passes and 0.3 requests a MB, on disks of 4.9 slices.
+
 ## Decisions, and what failed
 
 **Lists of samples stay in memory.** The first plan wrote each segment's ids to the sender's disk. A scan of the manifest now keeps the segments around the wanted one, at 16 bytes a sample,

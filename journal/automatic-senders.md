@@ -26,7 +26,7 @@ These were reasoned, and not built.
 
 - **A fixed deadline for indexing,** such as twice the master's time. On a relaunch the first sender has its share staged and is ready at once, while a new machine rightly needs minutes. So the head goes by reported progress.
 - **Numbering the senders anew after a withdrawal.** Files are dealt by the number of senders, so nearly all would move, and be read again. A withdrawn sender keeps its number, with port 0, and the others count it as lost from the start instead of after 10 s.
-  A machine that *dies* while an elastic launch indexes still changes the numbers. That costs a second read of much of the corpus, and nothing else.
+  At first a machine that *died* while an elastic launch indexed still changed the numbers. The head now remembers them from the moment at which indexing begins.
 - **Letting all begin at once.** Machines that share a cache index under one lock. An automatic sender that took it and then stood still would hold the master's machine for ever. They now begin once that machine has reported its first progress. Their shares are indexed on request meanwhile, so this costs one round trip.
 - **A sender for a machine that joins later.** It would have to index the whole corpus while the job waits, and has no share. Under churn the number of senders therefore falls towards one.
 
@@ -61,6 +61,29 @@ What is left:
 
 - An automatic sender that withdraws for another cause, in a launch of fixed size, leaves its staged share to machines whose room was not checked for it. So does the first sender's loss under several masters, and a source that is added later is staged by all.
 - A relaunch sizes the shares by the manifest, and so may choose other senders than the first launch did by its listing. Shares then move once.
+
+A second rule was built at the same time, and lost (commit a9392742). It needed no listing: a machine qualified if it could hold its share of any corpus that the first sender could hold alone.
+That fixed the tester's cases too, but a head with a very large disk then took the senders from machines that had ample room for the real corpus.
+
+## A job that resumes
+
+A tester found that every machine without the job's manifest indexed the whole store by itself on a relaunch: 3.0 to 3.7 passes from one sender to four, and 2.0 to 2.2 from four machines to six.
+Such a machine must find out which files the job began with, and that search shares nothing. With `auto` as the default, every upgrade would have paid this.
+
+A job that resumes now gets no automatic sender that it did not have, and both relaunches read nothing but the probes. A newcomer between two former senders takes a number and is withdrawn at once, so a replaced machine moves only its own share.
+The other way is to hand the manifest over. It was not built: the newcomer would then still stage or mirror a share, and all shares would move, for a job whose first pass is mostly over. The price is that a job which began with one sender keeps one.
+
+## A slow machine
+
+With one machine's link to the store 20 times slower, the tester's launch took 60 s against 15 s with one sender, and 93 s against 18 s without a manifest. Nobody took over its files while it indexed or staged.
+
+Each machine now tells the head its bytes from the store, and the time for which it had a read under way. After 10 s of reading, a sender is dropped if the first would read all shares sooner than it reads one, and is at least four times as fast.
+The dropped machine breaks off its reads and its answers, so the others go to the next holder at once. In `tests/test_slow_store.py` a share that would take 600 s costs the store at most that share again.
+
+- **A deadline from the time that the first sender took** was rejected. One large file, or copies that are already there, make that time say nothing about a link.
+- **Taking over single files,** as the pass in file order does, would keep the slow sender. It was not built: the holder of a file would no longer follow from the deal, and every reader depends on that.
+
+A holder that could not write used to decline its files, and each asker then read them for itself. That was most of the 4.5 passes with small homes. It now counts as lost, and the next holder reads them once.
 
 ## Figures
 

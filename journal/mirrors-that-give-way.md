@@ -57,4 +57,19 @@ A run with a download of 35 s and `--launch-timeout 20s` was ended by `run`, sin
 - Shares are dealt by bytes and not by room. A sender with a smaller disk than the others mirrors less, though they may have room to spare.
 - Loose objects are mirrored only by indexing. With a manifest, coded epochs read them from the store.
 - A lost sender's share is downloaded by the others only if they have room for it.
-- No job has been run to its end through a download of over 25 s, after which readers report that they wait. One try on ports of 3 Mbit/s was at 66% when it was stopped after 240 s. The master lost sight of workers several times in it, perhaps because the ports were full. We did not find the cause, and did not try 0.4.0 there.
+- One file that no single disk can hold is read twice without a manifest: once to index it, and once to send it. A mirror is a whole file, and erasure relies on that.
+- A coded early start may read the store twice, as the table says. Whether to wait for a mirror is decided for the whole process, so the stream cannot wait while only the trainers' fetches go to the store. No change was tried.
+
+## A store that is slow for minutes
+
+One try on ports of 3 Mbit/s was at 66% when it was stopped after 240 s, and the master lost sight of workers in it. We suspected a timeout on the path of a long download.
+`tests/test_slow_store.py` slows only the store, so that one request of each sender takes 80 s. That is longer than every timeout on the path, of which the longest is 60 s, and than its `--launch-timeout` of 30 s.
+Indexing, mirrors under `relay` and a pass in file order each finish with one pass and with all their senders, and needed no change. So full ports remain the likely cause of that try, which was not repeated.
+
+We also guessed that the sender's watchdog would take such a request for a hang, and made arriving bytes count for it. The test passed without that, since the watchdog does not time ranges, and the change was taken out.
+
+## Room that was counted twice
+
+The test of a sender that is killed in mid-pass failed three times on a very busy machine. In one failure the bytes come out as 174 single samples beside two repeated ranges, so a mirror of 8 MB had been refused or deleted on a disk that had room for it.
+The check of room asked what the worker still lacked, listed the mirrors, and only then read the free bytes. If the worker reserved its budget in between, those bytes counted both as lacking and as taken, and a refusal stands for 60 s.
+The worker is now asked before and after the free bytes are read. This cause was found by reading: twelve runs of the old code under load did not show the failure again.
