@@ -44,7 +44,6 @@ def give_disks(job, *slices):  # noqa: F811
 
 
 def give_homes(job, *slices):  # noqa: F811
-    give_disks(job, 20, 20, 20, 20)
     for host, size in zip(HOSTS, slices, strict=True):
         job.mount(job.site.folder / host / "cache", size * job.slice_bytes)
 
