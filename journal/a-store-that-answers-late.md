@@ -60,6 +60,7 @@ threads for objects of up to 256 KiB. Starting them costs up to a second.
 last, so one second try still left a slow pair in most epochs of 16 KB samples. Late is twice what nine in ten of 64 recent
 requests took, and 50 ms at least, so a store that is slow for everybody is not asked more. The tail above cost 1.1% more requests.
 Only the wait for a reply's head counts, so no body is fetched twice; a body that stalls is left to the read timeout.
+At most one request in 32 is made again. Without that limit, a stall of the store or of the machine made every request in flight late at once. The tail above needs a third of it, by its figures; it was not timed again.
 
 **`SlowDown` is no error while other requests are served.** With 512 in flight, some would use up their ten retries by chance, and
 that would end an indexing run. Under `--requests-per-s 2000`, the 16,000 objects of the first epoch took 9.8 s (17.5 with 32

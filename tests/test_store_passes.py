@@ -28,6 +28,9 @@ pytestmark = pytest.mark.root
 class Job:
     """Four machines with a disk each for everything, and uneven tar shards in a bucket."""
 
+    # The flags that say how to divide the shards.
+    format = ()
+
     def __init__(self, site, mount, store, objects):
         self.site, self.mount, self.store, self.objects, self.samples = site, mount, store, objects, {}
         for number, size in enumerate(MEGABYTES):
@@ -36,7 +39,7 @@ class Job:
             entries = (shard[at : at + 512 + ROW_BYTES] for at in range(0, len(shard), 512 + ROW_BYTES))
             self.samples |= {f"{number}.tar/{name}": next(entries) for name in range(len(rows))}
         self.bytes = sum(map(len, objects.values()))
-        self.slice_bytes, self.format = self.bytes / len(HOSTS), ()
+        self.slice_bytes = self.bytes / len(HOSTS)
 
     def use_shards(self, ending, megabytes=MEGABYTES):
         """Replaces the shards. Their samples are as `reshuffle.open` gives them."""

@@ -16,6 +16,8 @@ use tokio::{
 const MAX_READS: u64 = 512;
 const LARGE_READ_BYTES: u64 = 4 << 20;
 const READS_PER_HEDGE: usize = 8;
+/// At most one request in so many is made again. A stall makes all that are in flight late at once, and stores charge for each.
+const REQUESTS_A_REPEAT: u64 = 32;
 /// How many latencies make one estimate of what is late.
 const LATENCIES: usize = 64;
 /// Below this a delay is as likely to be our own, and costs little.
@@ -34,6 +36,8 @@ pub struct RequestLimiter {
 struct Latencies {
     latest: Vec<Duration>,
     hedge_delay: Option<Duration>,
+    /// The requests so far, less [`REQUESTS_A_REPEAT`] for each repeat.
+    credit: u64,
 }
 
 impl RequestLimiter {
@@ -59,6 +63,7 @@ impl RequestLimiter {
     ) -> Result<T, E> {
         let latencies = &self.latencies[usize::from(bytes >= LARGE_READ_BYTES)];
         let (began, ask) = (Instant::now(), &ask);
+        latencies.lock().unwrap().credit += 1;
         let again = |times_late| async move {
             Self::until_late(latencies, began, times_late).await;
             let _permit = self.hedges.acquire().await;
@@ -77,7 +82,8 @@ impl RequestLimiter {
             // Nothing is late until we know what is usual.
             let hedge_delay = latencies.lock().unwrap().hedge_delay;
             match hedge_delay.map(|hedge_delay| (hedge_delay * times).saturating_sub(began.elapsed())) {
-                Some(Duration::ZERO) => return,
+                Some(Duration::ZERO) if latencies.lock().unwrap().pay_for_a_repeat() => return,
+                Some(Duration::ZERO) => sleep(MIN_HEDGE_DELAY).await,
                 left => sleep(left.unwrap_or(MIN_HEDGE_DELAY)).await,
             }
         }
@@ -85,6 +91,10 @@ impl RequestLimiter {
 }
 
 impl Latencies {
+    fn pay_for_a_repeat(&mut self) -> bool {
+        self.credit.checked_sub(REQUESTS_A_REPEAT).map(|left| self.credit = left).is_some()
+    }
+
     /// Sets the hedge delay to twice the 90th percentile, so that a store that is slow for everybody is not asked more.
     fn add(&mut self, latency: Duration) {
         self.latest.push(latency);
@@ -93,5 +103,32 @@ impl Latencies {
             self.hedge_delay = Some(MIN_HEDGE_DELAY.max(2 * usual));
             self.latest.clear();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use futures_util::future::join_all;
+
+    use super::*;
+    use crate::source::objects::client::block_on;
+
+    #[test]
+    fn a_stall_repeats_only_a_few_of_the_requests_in_flight() {
+        let (limiter, asked) = (RequestLimiter::new(), &AtomicU64::new(0));
+        let read_all = |answer_after| {
+            let ask = move || async move {
+                asked.fetch_add(1, Relaxed);
+                sleep(answer_after).await;
+                Ok::<_, ()>(())
+            };
+            block_on(join_all((0..LATENCIES).map(|_| limiter.hedged(1, ask))))
+        };
+        read_all(Duration::ZERO);
+        limiter.latencies[0].lock().unwrap().hedge_delay = Some(MIN_HEDGE_DELAY);
+        read_all(10 * MIN_HEDGE_DELAY);
+        assert!(asked.load(Relaxed) <= 128 + 4, "{asked:?}");
     }
 }
