@@ -44,6 +44,8 @@ AS_SAVED = {
     "CRLF": text("\r\n".join(LINES) + "\r\n"),
     "byte-order mark": text("\n".join(LINES), "utf-8-sig"),
     "UTF-16": text("\r\n".join(LINES), "utf-16"),
+    "joined, each with a mark": text("\ufeff" + "".join(f"\ufeff{line}\r\n" for line in LINES) + "\ufeff"),
+    "joined UTF-16": lambda path: path.write_bytes(b"".join(f"{it}\r\n".encode("utf-16") for it in LINES)),
     "blank lines": text("\n \n" + "\n\n\t\n".join(LINES) + "\n\n"),
     "repeats, in another order": text("\n".join(LINES[::-1] + LINES)),
     "JSON strings": text("".join(f"{json.dumps(k)}\t{s}\n" for k, s in zip(KEYS, SOURCES, strict=True))),
@@ -94,6 +96,15 @@ def with_a_bad_footer(path):
     path.write_bytes(path.read_bytes()[:-48] + b"\xff" * 40 + path.read_bytes()[-8:])
 
 
+def joined_tables(path):
+    """The second file's footer fits the first one's rows."""
+    parts = []
+    for key in ["a/1.bin", "b/3.bin"]:
+        table(key=[key])(path)
+        parts.append(path.read_bytes())
+    path.write_bytes(b"".join(parts))
+
+
 AMBIGUOUS = [
     (text("\n \n"), "has no keys"),
     (table(key=pa.array([], pa.string())), "has no keys"),
@@ -102,6 +113,7 @@ AMBIGUOUS = [
     (table(key=["a/1.bin", "./b/3.bin"]), 'first "./b/3.bin" (row 2)'),
     (text("a/1.bin,0.9\nb/3.bin,0.8"), 'matches no key of the corpus: its first is "a/1.bin,0.9"'),
     (text('a/1.bin\n"b/3.bin'), "line 2 is no JSON string"),
+    (table(key=["a/1.bin", "\ufeffb/3.bin"]), r'first "\ufeffb/3.bin" (row 2)'),
     (text("a/1.bin\tx\nb/3.bin"), "a source in line 1, and none in line 2"),
     (table(key=KEYS, source=[None, "x", "x"]), "a source in row 2, and none in row 1"),
     (
@@ -116,6 +128,7 @@ AMBIGUOUS = [
     (table(key=[KEYS[0], None]), "null key in row 2"),
     (lambda path: path.write_bytes(gzip.compress(b"a/1.bin")), "unpack it"),
     (cut_short, "nor a whole Parquet file"),
+    (joined_tables, "several Parquet files"),
     (with_a_bad_footer, "damaged Parquet file"),
     (text("x" * 100_000), "more than any key in line 1"),
     (lambda path: path.mkdir(), "is a folder"),
@@ -141,6 +154,33 @@ def test_unknown_keys_are_ignored_only_on_request_and_never_all(index, folder, t
     assert '(1 of 2), first "no.bin"' in command(*index, flag, path, "--ignore-unknown-keys").stderr
     with reshuffle.open(folder, tmp_path / "m", view="v") as data:
         assert (len(data), "a/1.bin" in data) == ((1, True) if flag == "--select" else (3, False))
+
+
+@pytest.mark.parametrize("source", ["", "\tx"])
+def test_lists_that_were_joined_within_a_line_let_no_blocked_key_through(index, tmp_path, source):
+    text(f"\ufeffb/4.bin\na/1.bin{source}\ufeffb/3.bin")(path := tmp_path / "list")
+    assert "byte-order mark inside line 2" in refusal(*index, "--block", path, "--ignore-unknown-keys")
+
+
+def test_a_block_list_may_have_anything_as_sources(index, tmp_path):
+    for save in [
+        *(table(key=KEYS, source=source) for source in ([1, 2, 3], [None] * 3, [[1], [], [2]])),
+        text("".join(f'{key}\t"reported" twice\n' for key in KEYS)),
+    ]:
+        save(path := tmp_path / "list")
+        assert "the view v has 1 sample" in command(*index, "--block", path).stdout
+
+
+def test_a_column_of_nulls_names_no_source(index, tmp_path):
+    table(key=KEYS, source=[None] * 3)(path := tmp_path / "list")
+    assert "the view v has 3 samples" in command(*index, "--select", path).stdout
+
+
+@pytest.mark.parametrize(("empty", "given"), [("BLOCK", "--select"), ("SELECT", "--block")])
+def test_an_empty_variable_is_not_taken_for_no_list(index, tmp_path, monkeypatch, empty, given):
+    text("a/1.bin")(path := tmp_path / "list")
+    monkeypatch.setenv(f"RESHUFFLE_{empty}", "")
+    assert f"$RESHUFFLE_{empty} is empty" in refusal(*index, given, path)
 
 
 def test_a_list_may_come_through_a_pipe(index):

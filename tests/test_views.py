@@ -429,3 +429,41 @@ def test_a_private_job_takes_a_view(corpus, make_view, tmp_path):
     dataset = Dataset(corpus=tmp_path / "corpus", flags=make_view("v", select=chosen), tail="pad")
     dataset.set_epoch(0)
     assert sorted(dataset[at] for at in range(len(dataset))) == sorted(chosen.items())
+
+
+def test_an_empty_variable_is_not_taken_for_no_view(corpus, make_view, tmp_path, monkeypatch):
+    flags = make_view("good", select=some_of(corpus))
+    monkeypatch.setenv("RESHUFFLE_VIEW", "")
+    line = ["run", "--corpus", tmp_path / "corpus", "--dir", tmp_path / "launch", "--port", launch_port()]
+    assert "$RESHUFFLE_VIEW is empty" in refusal(*line, *flags[:2], "--", "true")
+    output_of("plan", "--corpus", tmp_path / "corpus", "--workers", 1, "--rate", "1Gbit", *flags)
+
+
+def test_status_and_the_refusal_of_a_job_with_drops_name_the_view(site, corpus, make_view, tmp_path):
+    chosen, job = some_of(corpus), ["--readers", 2, "--job", "mine"]
+    flags = make_view("good", select=chosen)
+    train(machines := site.launch("a", *flags, *job), 0, chosen)
+    assert machines[0].status()["corpus"]["view"] == "good"
+    assert "corpus, view good (" in output_of("status", machines[0].dir)
+    output_of("corpus", machines[0].dir, "drop", "--keys", listed(tmp_path / "keys", list(chosen)[:1]))
+    finish(machines)
+    assert_refused_by_all(site.launch("b", *flags[:2], *job, command=["true"]), "other --view")
+
+
+@pytest.mark.parametrize("kind", ["corpus", "mixture"])
+def test_a_view_of_a_file_that_has_changed_is_blamed_and_not_its_manifest(folder, make_view, tmp_path, kind):
+    shards = write_shards(folder)
+    corpus = ["--corpus", folder] if kind == "corpus" else ["--source", f"web={folder}"]
+    key = next(iter(shards)) if kind == "corpus" else f"web/{next(iter(shards))}"
+    flags = make_view("good", *corpus[kind == "corpus" :], block=[key])
+    write_shards(folder, count=41)
+    output_of("index", *corpus[kind == "corpus" :], *flags[:2])
+    blame = "changed after the view good was made"
+    for verb, *words in [
+        ["run", "--dir", tmp_path / "launch", "--port", launch_port(), "--readers", 1, "--", "true"],
+        ["up", "--dir", tmp_path / "run", "--workers", 1, "--readers", 1],
+    ]:
+        assert blame in command(verb, *corpus, *flags, *words).stderr
+    if kind == "corpus":
+        with pytest.raises(reshuffle.Error, match=blame):
+            dict(reshuffle.open(folder, flags[1], view="good"))

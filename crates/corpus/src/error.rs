@@ -28,11 +28,9 @@ pub enum CorpusError {
     #[error("corpus {corpus} holds no samples; put at least one file in it")]
     Empty { corpus: String },
 
-    #[error(
-        "{name} {change} after the corpus was indexed; {}, or run `reshuffle index {}` with \
-         the job's settings and start a new job", change.remedy(), reshuffle_folder::shell_word(corpus)
-    )]
-    Changed { name: String, change: Change, corpus: String },
+    /// `view` is present if the file was compared with a view's own copy of the manifest, which indexing never renews.
+    #[error("{name} {change} after {}", since_indexing(*change, corpus, view.as_deref()))]
+    Changed { name: String, change: Change, corpus: String, view: Option<String> },
 
     /// Trying again will not help until someone acts.
     #[error("{name} {problem}; {remedy}")]
@@ -169,6 +167,16 @@ impl From<CorpusError> for ReadError {
     }
 }
 
+impl CorpusError {
+    /// Makes the error for a changed file name the view that it was compared with, if there is one.
+    pub fn naming_the_view(mut self, name: Option<&str>) -> Self {
+        if let Self::Changed { view, .. } = &mut self {
+            *view = name.map(String::from);
+        }
+        self
+    }
+}
+
 impl Change {
     /// How a job can go on.
     pub fn remedy(self) -> &'static str {
@@ -187,6 +195,20 @@ impl fmt::Display for Change {
             Self::Modified => "changed",
             Self::Truncated => "changed (it was truncated)",
         })
+    }
+}
+
+/// The rest of the message for a changed file: what it differs from, and the ways out.
+fn since_indexing(change: Change, corpus: &str, view: Option<&str>) -> String {
+    let (remedy, corpus) = (change.remedy(), reshuffle_folder::shell_word(corpus));
+    match view {
+        None => format!(
+            "the corpus was indexed; {remedy}, or run `reshuffle index {corpus}` with the job's settings and start a new job"
+        ),
+        Some(view) => format!(
+            "the view {view} was made; undo that, or list the keys again, make a view of another name with \
+             `reshuffle index {corpus}`, and give that as --view"
+        ),
     }
 }
 

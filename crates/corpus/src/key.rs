@@ -65,6 +65,8 @@ pub fn quoted(key: &[u8]) -> String {
     let mut text = String::from('"');
     for chunk in key.utf8_chunks() {
         let quoted = serde_json::Value::from(chunk.valid()).to_string();
+        // A byte-order mark would be invisible, and a list of keys may not have one inside a line.
+        let quoted = if quoted.contains('\u{feff}') { quoted.replace('\u{feff}', "\\ufeff") } else { quoted };
         text.push_str(&quoted[1..quoted.len() - 1]);
         text.extend(chunk.invalid().iter().map(|byte| format!("\\udc{byte:02x}")));
     }

@@ -429,13 +429,16 @@ impl Launch {
             return Ok(());
         }
         outcome.map_err(|error| match error {
-            CorpusError::Changed { name, change, .. } => {
+            CorpusError::Changed { ref name, change, .. } => {
                 let may_be_unmounted = !must_be_there && matches!(change, Change::Removed);
-                anyhow!(
-                    "{name} {change} after {place} was made; undo that, or give the --manifest of the corpus as it is \
-                     now{}",
-                    if may_be_unmounted { IF_UNMOUNTED } else { "" }
-                )
+                let line = match given.view_name() {
+                    None => format!(
+                        "{name} {change} after {place} was made; undo that, or give the --manifest of the corpus as it \
+                         is now"
+                    ),
+                    view => error.naming_the_view(view).to_string(),
+                };
+                anyhow!("{line}{}", if may_be_unmounted { IF_UNMOUNTED } else { "" })
             }
             error => error.into(),
         })?;

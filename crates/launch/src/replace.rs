@@ -134,6 +134,10 @@ impl LaunchFlags {
         match outcome {
             // Other machines need not have the corpus.
             Err(_) if !self.is_on_the_head() => Ok(false),
+            Err(error @ CorpusError::Changed { .. }) if corpus.view.is_some() => bail!(
+                "--replace has not stopped the earlier launch, since {}",
+                error.naming_the_view(corpus.view.as_ref().map(|name| name.as_str()))
+            ),
             Err(CorpusError::Changed { name, change, .. }) => bail!(
                 "--replace has not stopped the earlier launch, since {name} {change} after --manifest was made; undo \
                  that, or give the --manifest of the corpus as it is now"

@@ -117,7 +117,7 @@ impl Expected {
             Verdict::Same => return None,
             Verdict::Unknown(Difference::Name) => format!("it has --job {}", theirs?),
             Verdict::Unknown(Difference::Samples) => {
-                "its corpus is another, or has changed, or has other --format or --exclude".into()
+                "its corpus is another, or has changed, or has other --view, --format or --exclude".into()
             }
             _ => format!(
                 "it has --seed {seed} --scheme {scheme} --spare {spare}{}",

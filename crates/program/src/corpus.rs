@@ -297,6 +297,7 @@ impl CorpusSpec {
             location: self.location.to_string(),
             manifest: manifest.display().to_string(),
             selection: self.selection.to_string(),
+            view: self.view.as_ref().map(ToString::to_string).unwrap_or_default(),
             ..CorpusPaths::default()
         }
     }

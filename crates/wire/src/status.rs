@@ -210,6 +210,9 @@ pub struct CorpusPaths {
     pub manifest: String,
     /// `--format` and `--exclude`, as they would be typed.
     pub selection: String,
+    /// `--view`. Empty if the job is on the whole corpus.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub view: String,
     /// The `--manifest` that the user gave, beside which changes of the corpus are kept. Empty if there is none.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub pinned: String,

@@ -72,13 +72,13 @@ fn check(
 ) -> Result<Vec<String>, CorpusError> {
     let options = IndexOptions { selection: selection.clone(), ..IndexOptions::vetted_by(vetter) };
     options.check(location)?;
-    let manifest = manifest.whole();
+    let (view, manifest) = (manifest.view_name(), manifest.whole());
     match compare(location, &options, manifest, strays, notes, progress) {
         // A source whose samples were all dropped may be deleted, or its keys withdrawn.
         Err(CorpusError::NoCorpus { .. } | CorpusError::Unusable { .. }) if manifest.is_all_dropped() => {
             Ok(Vec::new())
         }
-        outcome => outcome,
+        outcome => outcome.map_err(|error| error.naming_the_view(view)),
     }
 }
 

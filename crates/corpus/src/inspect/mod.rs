@@ -30,6 +30,8 @@ const BYTES_A_PAGE: usize = 16 << 20;
 pub struct Inspector {
     /// Each source, with what its keys begin with in a mixture.
     sources: Vec<(Vec<u8>, Box<dyn Samples>)>,
+    /// The name of the view that is read, for messages.
+    view: Option<String>,
 }
 
 /// A place in the list of all keys. It means the same to every [`Inspector`] of the same corpus.
@@ -76,7 +78,7 @@ impl Inspector {
                 .collect::<Result<_, CorpusError>>()?,
             _ => vec![(Vec::new(), open(location, None)?)],
         };
-        Ok(Self { sources })
+        Ok(Self { sources, view: manifest.view_name().map(String::from) })
     }
 
     /// Lists the corpus, and later reads only the files that hold the samples asked for. Nothing is verified.
@@ -94,7 +96,7 @@ impl Inspector {
                 .collect::<Result<_, CorpusError>>()?,
             _ => vec![(Vec::new(), open(location, options.selection.clone())?)],
         };
-        Ok(Self { sources })
+        Ok(Self { sources, view: None })
     }
 
     /// The keys from this place on. A page may be empty though more follow.
@@ -152,7 +154,7 @@ impl Inspector {
         &mut self,
         look: impl FnOnce(&mut Self) -> Result<T, CorpusError>,
     ) -> Result<T, CorpusError> {
-        let outcome = look(self);
+        let outcome = look(self).map_err(|error| error.naming_the_view(self.view.as_deref()));
         self.sources.iter_mut().fold(outcome, |outcome, (_, samples)| samples.confirm().and(outcome))
     }
 

@@ -20,6 +20,8 @@ pub struct KeyList {
     /// Absent once it has been read.
     file: Option<fs::File>,
     is_parquet: bool,
+    /// Without this, whatever stands in the place of the sources is not read.
+    reads_sources: bool,
 }
 
 /// One line or row of a list.
@@ -50,7 +52,13 @@ impl KeyList {
         }
         let file = fs::File::open(path)
             .map_err(|cause| refuse(format!("cannot be read: {cause}"), "give a file on this machine"))?;
-        Ok(Self { flag, path: path.into(), is_parquet: parquet::is_parquet(&file), file: Some(file) })
+        let is_parquet = parquet::is_parquet(&file);
+        Ok(Self { flag, path: path.into(), is_parquet, reads_sources: false, file: Some(file) })
+    }
+
+    /// Makes [`Self::read`] give each key's source too.
+    pub(crate) fn ask_for_sources(&mut self) {
+        self.reads_sources = true;
     }
 
     /// The flag and its value, with which a message begins.
@@ -68,7 +76,8 @@ impl KeyList {
             is_empty = false;
             take(listed)
         };
-        match if self.is_parquet { parquet::read(file, take) } else { text::read(file, take) } {
+        let read = if self.is_parquet { parquet::read } else { text::read };
+        match read(file, self.reads_sources, take) {
             Ok(()) if is_empty => {
                 Err(CorpusError::unusable(self.name(), "has no keys", "write one on each line or row"))
             }

@@ -28,6 +28,13 @@ fn bytes_that_are_not_utf8_pass_with_or_without_a_mark() {
 }
 
 #[test]
+fn a_key_with_a_byte_order_mark_shows_it_and_is_read_back() {
+    let key = "\u{feff}a".as_bytes();
+    assert_eq!(quoted(key), r#""\ufeffa""#);
+    assert_eq!(keys_in(quoted(key).as_bytes()).unwrap(), [key]);
+}
+
+#[test]
 fn text_may_begin_as_parquet_does() {
     assert_eq!(keys_in(b"PAR1/a.jpg\nb\n").unwrap(), [&b"PAR1/a.jpg"[..], b"b"]);
 }

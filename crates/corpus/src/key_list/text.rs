@@ -15,12 +15,15 @@ use super::{Failure, Listed, Take};
 /// Room for the longest key with each byte escaped, and for a source.
 const MAX_LINE_BYTES: u64 = 8 * Label::MAX_KEY_BYTES as u64;
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 pub const UNIT: &str = "line";
 
-pub fn read(file: impl Read, take: Take) -> Result<(), Failure> {
+pub fn read(file: impl Read, reads_sources: bool, take: Take) -> Result<(), Failure> {
     // Keys are paths, which need not be UTF-8. So the bytes pass unchanged, unless a byte-order mark says UTF-16.
     let decoded = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file);
     let (mut text, mut buffer) = (BufReader::with_capacity(256 << 10, decoded), Vec::new());
+    let marks = memchr::memmem::Finder::new(BYTE_ORDER_MARK);
     for at in 1.. {
         buffer.clear();
         if text.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut buffer)? == 0 {
@@ -39,7 +42,17 @@ pub fn read(file: impl Read, take: Take) -> Result<(), Failure> {
             ));
         }
         let line = buffer.strip_suffix(b"\n").unwrap_or(&buffer);
-        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        let mut line = line.strip_suffix(b"\r").unwrap_or(line);
+        // Lists that were joined, as by `cat`, have a mark where each begins.
+        while let Some(rest) = line.strip_prefix(BYTE_ORDER_MARK) {
+            line = rest;
+        }
+        if marks.find(line).is_some() {
+            return Err(Failure::Refused(
+                format!("has a byte-order mark inside line {at}"),
+                "end each list with a line end before you join them, or write the mark as \\ufeff in a quoted key",
+            ));
+        }
         if line.trim_ascii().is_empty() {
             continue;
         }
@@ -48,7 +61,7 @@ pub fn read(file: impl Read, take: Take) -> Result<(), Failure> {
             Some(tab) => (&line[..tab], line[tab..].trim_ascii()),
             None => (line, &b""[..]),
         };
-        let (key, source) = (field(key, at)?, field(source, at)?);
+        let (key, source) = (field(key, at)?, field(if reads_sources { source } else { b"" }, at)?);
         take(Listed { key: &key, source: Some(&*source).filter(|it| !it.is_empty()), at, unit: UNIT })?;
     }
     Ok(())

@@ -129,7 +129,12 @@ pub trait Source: Send + Sync {
     fn scan_bytes(&self) -> usize;
 
     fn changed(&self, path: &[u8], change: Change) -> CorpusError {
-        CorpusError::Changed { name: self.name(path), change, corpus: self.location().to_string() }
+        CorpusError::Changed {
+            name: self.name(path),
+            change,
+            corpus: self.location().to_string(),
+            view: None,
+        }
     }
 }
 

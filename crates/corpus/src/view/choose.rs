@@ -68,6 +68,7 @@ impl Lists {
         let mut named = NamedSources::default();
         if let Some(list) = &mut self.select {
             let name = list.name();
+            list.ask_for_sources();
             sort_list(list, &mut sort, |listed| {
                 Ok(Item::Selected { at: listed.at, source: named.number_of(listed, &name)? })
             })?;

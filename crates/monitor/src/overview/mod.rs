@@ -72,6 +72,14 @@ pub fn describe_job(Status { job, spec, members, link, term, .. }: &Status) -> S
     format!("{name}{settings}{workers} workers, {rate}{transport}, term {term}")
 }
 
+/// Where the corpus is, and which view of it the job trains on.
+pub fn describe_corpus(Status { corpus, .. }: &Status) -> String {
+    match corpus.view.as_str() {
+        "" => corpus.location.clone(),
+        view => format!("{}, view {view}", corpus.location),
+    }
+}
+
 /// How many samples the corpus has, and how large it is.
 pub fn describe_size(status: &Status) -> String {
     let sizes = status.spec.as_ref().map(|spec| &spec.sizes);

@@ -10,7 +10,7 @@ use reshuffle_wire::{
     status::{PersistentStraggler, Presence, Status, Waits, WorkerStatus},
 };
 
-use super::{Steady, describe_job, describe_size, epoch_headings, epoch_row, time_of};
+use super::{Steady, describe_corpus, describe_job, describe_size, epoch_headings, epoch_row, time_of};
 
 const BAR_WIDTH: usize = 24;
 
@@ -79,7 +79,7 @@ impl<'a> View<'a> {
         });
         if let Some(indexing) = indexing.clone().filter(|_| status.next.is_none()) {
             return vec![
-                format!("corpus  {}, {}", status.corpus.location, status.corpus.selection),
+                format!("corpus  {}, {}", describe_corpus(status), status.corpus.selection),
                 indexing,
                 "the job begins once the corpus is indexed".into(),
             ];
@@ -98,7 +98,7 @@ impl<'a> View<'a> {
         let mut lines = vec![
             format!(
                 "corpus  {} ({}), {}",
-                status.corpus.location,
+                describe_corpus(status),
                 describe_size(status),
                 status.corpus.selection
             ),

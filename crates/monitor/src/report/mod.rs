@@ -12,12 +12,12 @@ use reshuffle_wire::status::{EpochFigures, EventKind, Status};
 
 use self::plot::{Axis, Scale, Series};
 use crate::{
-    overview::{Steady, describe_job, describe_size, has_peers, time_of},
+    overview::{Steady, describe_corpus, describe_job, describe_size, has_peers, time_of},
     palette::{BLUE, GREEN, ORANGE, RED},
 };
 
 pub fn render(status: &Status) -> Result<String> {
-    let corpus = &status.corpus.location;
+    let corpus = describe_corpus(status);
     let page = html! {
         (DOCTYPE)
         html lang="en" {

@@ -18,6 +18,8 @@ pub use self::words::{text, words};
 /// environment.
 pub const FLAGS_ONLY: &str = "--flags-only";
 const NOT_SETTINGS: [&str; 4] = ["help", "version", "config", "flags-only"];
+/// An empty variable for one of these flags is refused. If it counted as unset, a job would train on blocked samples.
+const NEVER_EMPTY: [&str; 3] = ["view", "select", "block"];
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Settings and logs")]
@@ -96,6 +98,9 @@ impl CommandLine {
         if !is_repeatable(flag) {
             values = vec![values.join(",".as_ref())];
         }
+        if NEVER_EMPTY.contains(&&long[2..]) && values.iter().all(|value| value.is_empty()) {
+            bail!("{origin} is empty; give it a value, or remove it if you want no {long}");
+        }
         let words: Vec<OsString> = if flag.get_action().takes_values() {
             values.into_iter().map(|value| [OsString::from(&long), value].join("=".as_ref())).collect()
         } else {
@@ -149,7 +154,9 @@ pub fn user_variable(environment: Environment, name: &str) -> Option<OsString> {
 /// The flag's variable and its value.
 fn variable(flag_name: &str, environment: Environment) -> Option<(String, OsString)> {
     let name = format!("RESHUFFLE_{}", flag_name.to_uppercase().replace('-', "_"));
-    user_variable(environment, &name).map(|value| (name, value))
+    let value =
+        if NEVER_EMPTY.contains(&flag_name) { environment(&name) } else { user_variable(environment, &name) };
+    value.map(|value| (name, value))
 }
 
 fn from_environment(flag: &Arg, environment: Environment) -> Option<Setting> {
