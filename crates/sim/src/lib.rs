@@ -32,6 +32,7 @@ mod launches;
 mod ledger;
 pub mod limits;
 mod lists;
+pub mod long_waits;
 mod masters;
 mod network;
 mod operator;

@@ -141,7 +141,7 @@ pub fn bring_back_an_addition(is_ledger_restored: bool) -> Verdict {
 }
 
 /// A named job with one rank on each worker, and no fault but those of the script.
-fn job_of_three() -> Scenario {
+pub(crate) fn job_of_three() -> Scenario {
     let mut scenario =
         Scenario::plain(MemoryCorpus::new(vec![100; 30], u32::MAX), 3, &mut Random::new(0, "limits"));
     scenario.workers.iter_mut().for_each(|worker| (worker.ranks, worker.discards_as_read) = (1, false));
@@ -161,7 +161,7 @@ impl World {
         Ok(world)
     }
 
-    fn run_for(&mut self, time: Duration) -> Verdict {
+    pub(crate) fn run_for(&mut self, time: Duration) -> Verdict {
         self.run_until(self.now + time, |_| false).map(drop)
     }
 

@@ -3,6 +3,8 @@
 //! A change of timing gives a seed another course, so each test names the marks that its job must hit. See
 //! [`reshuffle_marks`]. For a new test, put a `mark!` at the branch of the fix, where it makes a difference.
 
+use reshuffle_sim::long_waits::{PASS, read_on_after_a_wipe};
+
 /// So many seeds are tried, from the test's own on, before the test asks for a new one.
 const NEIGHBOURS: u64 = 100;
 
@@ -17,6 +19,22 @@ fn check(seed: u64, marks: &[&str]) {
             Vec::from_iter(marks.iter().map(|mark| format!("\"{mark}\""))).join(" ")
         ),
     }
+}
+
+#[test]
+fn after_a_wipe_an_early_read_does_not_wait_behind_other_fetches() {
+    let marks = read_on_after_a_wipe(PASS / 2).unwrap();
+    for mark in ["a read waits while a long stream goes by", "a read hurries a fetch outside an early start"]
+    {
+        assert!(marks.contains(mark), "{mark}");
+    }
+}
+
+/// Late in the next epoch's stream, that has brought many samples which the hurried fetch still sends before the awaited one.
+#[test]
+#[ignore = "a known issue"]
+fn after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought() {
+    assert_eq!(read_on_after_a_wipe(2 * PASS).err(), None);
 }
 
 macro_rules! situations {
@@ -121,8 +139,8 @@ situations! {
         14_191_008_801, "a repeated launch waits for a slow ledger";
     the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade:
         13_441_005_515, "a job whose history has forked is upgraded";
-    after_a_wipe_an_early_read_does_not_wait_behind_other_fetches:
-        200_192_000_279, "a read waits while a long stream goes by", "a read hurries a fetch outside an early start";
+    reads_in_file_order_wait_no_longer_than_the_pass:
+        30_000_000_032, "a read may wait for the end of a long pass in file order";
     a_repeated_sample_takes_no_more_disk_in_an_eviction:
         200_197_000_654, "an eviction leaves a fixed disk whose slice repeats a sample";
     a_founding_that_lost_a_race_is_not_forced_on_the_run_that_won:
