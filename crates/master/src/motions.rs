@@ -246,6 +246,6 @@ impl Master {
         if !self.is_settled() {
             return Ok(Evictions::default());
         }
-        self.director.members_to_evict(now, |name| self.launch.has_command_ended(name))
+        self.director.members_to_evict(now, &self.council, |name| self.launch.has_command_ended(name))
     }
 }

@@ -5,6 +5,7 @@ mod common;
 use common::{EVICT_AFTER_S, Job, change, named};
 use reshuffle_master::MasterConfig;
 use reshuffle_plan::Membership;
+use reshuffle_wire::control::ToMaster;
 
 /// The waiting trainers of these workers name the members with these numbers.
 fn name(job: &mut Job, workers: &[usize], members: &[usize]) {
@@ -109,6 +110,19 @@ fn one_of_two_machines_cannot_go_on() {
 #[test]
 fn a_new_master_evicts_the_member_that_was_lost_with_the_last() {
     let mut job = Job::running(3, 2);
+    job.stop_master(0);
+    job.route(&[0], None);
+    job.route(&[1, 2], Some(1));
+    name(&mut job, &[1, 2], &[1, 2]);
+    assert!(job.run_until(5, |job| job.members(1) == ["w1", "w2"]));
+}
+
+#[test]
+fn a_new_master_evicts_a_lost_member_before_the_first_release() {
+    let mut job = Job::new(named(3), 2);
+    assert!(job.confirms(0, ToMaster::Init));
+    job.run_for(10);
+    assert_eq!(job.status(0).epoch, None);
     job.stop_master(0);
     job.route(&[0], None);
     job.route(&[1, 2], Some(1));

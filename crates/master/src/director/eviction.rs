@@ -154,11 +154,11 @@ impl Director {
     }
 
     /// Whether the trainers' word makes all the members outside their group due. One that is heard stays, or else a
-    /// launch would add it back at once. So does one that was added and has yet to start.
-    fn may_evict_all_but(&self, now: Time, group: &Membership) -> bool {
+    /// launch would add it back at once. So does one that was added and has yet to start. The record's voters show who
+    /// has started under an earlier master.
+    fn may_evict_all_but(&self, now: Time, group: &Membership, council: &Council) -> bool {
         let has_started = |name: &str, slot: &WorkerSlot| {
-            slot.incarnation.is_some()
-                || self.state.release.as_ref().is_some_and(|it| it.members.contains(name))
+            slot.incarnation.is_some() || council.current().is_some_and(|it| it.voters.contains_key(name))
         };
         let is_lost = |name, slot: &WorkerSlot| {
             slot.silence >= LEFT_OUT_AFTER && slot.is_gone(now) && has_started(name, slot)
@@ -170,8 +170,13 @@ impl Director {
     }
 
     /// The members that have been silent for too long, or why they must stay.
-    pub fn members_to_evict(&self, now: Time, is_exempt: impl Fn(&str) -> bool) -> Result<Evictions, String> {
-        let group = self.trainers_group(now).filter(|group| self.may_evict_all_but(now, group));
+    pub fn members_to_evict(
+        &self,
+        now: Time,
+        council: &Council,
+        is_exempt: impl Fn(&str) -> bool,
+    ) -> Result<Evictions, String> {
+        let group = self.trainers_group(now).filter(|group| self.may_evict_all_but(now, group, council));
         let is_due = |name: &str, slot| {
             self.eviction.is_overdue(now, slot) || group.as_ref().is_some_and(|group| !group.contains(name))
         };

@@ -181,7 +181,7 @@ impl SilenceWatch {
                  the trainers of {dissenter:?} have not left it out"
             );
             ensure!(
-                ago.is_some() || base.payload.release.as_ref().is_some_and(|it| it.members.contains(name)),
+                ago.is_some() || base.voters.contains_key(name),
                 "eviction: {master} evicts {name}, which has yet to start"
             );
             mark!("a master evicts a member that trainers have left out");
