@@ -49,6 +49,21 @@ def test_a_machine_that_is_not_lost_keeps_its_place_beside_a_spare(network, corp
     finish(machines)
 
 
+@pytest.mark.slow
+def test_a_machine_outlasts_a_pause_of_half_a_minute_beside_a_spare_and_no_longer_one(network, corpus):
+    machines = [start_elastic(network, host, "2:3", "--machine-rank", at) for at, host in enumerate("abc")]
+    names = train(machines, 0, corpus)
+    (spare := start_elastic(network, "d", "2:3", "--machine-rank", 2)).await_line("is a spare")
+    time.sleep(1)
+    machines[2].signal_all(signal.SIGSTOP)
+    time.sleep(30)
+    machines[2].signal_all(signal.SIGCONT)
+    train(machines, 1, corpus)
+    assert spare.nodes() == {}
+    machines[2].signal_all(signal.SIGSTOP)
+    assert train([*machines[:2], spare], 2, corpus) == names
+
+
 def test_a_silent_standby_does_not_hold_a_replacement_up(network, corpus):
     head, lost, third = machines = network.launch("abc", "--masters", 3)
     train(machines, 0, corpus)

@@ -23,6 +23,9 @@ const GONE_WITHOUT_LINK_FOR: Duration = Duration::from_secs(3);
 
 /// A machine keeps its place over a cut or a pause that is shorter than this.
 const KEEPS_ITS_PLACE_FOR: Duration = Duration::from_secs(10);
+/// A machine that comes during a member's silence is somebody's word that the member is lost. A spare that was
+/// waiting already is not, so the member outlasts a longer pause, unless the other trainers go on without it.
+const KEEPS_ITS_PLACE_FROM_A_SPARE_FOR: Duration = Duration::from_secs(33);
 /// A silence outlasts its cut, by the time since the last heartbeat and the time to dial again.
 const SILENCE_OUTLASTS_A_CUT_BY: Duration = Duration::from_secs(2);
 /// The masters' machines must first have seen that a broken machine should leave, or they would not remove its worker.
@@ -427,7 +430,7 @@ impl Running {
     }
 
     /// For a machine that [is absent](Participant::is_absent).
-    fn absence_of(&self, now: Time, machine: &Participant) -> Absence {
+    fn absence_of(&self, now: Time, machine: &Participant, newcomer: &Caller) -> Absence {
         if machine.is_gone(now) {
             return Absence::Lasting;
         }
@@ -441,16 +444,20 @@ impl Running {
         } else {
             self.silence_to_the_masters(machine)
         };
-        let is_long_to_the_head = now >= machine.heard_at + KEEPS_ITS_PLACE_FOR + SILENCE_OUTLASTS_A_CUT_BY;
+        let was_a_spare = newcomer.is_a_spare() && newcomer.arrived_at <= machine.heard_at;
+        let patience =
+            if was_a_spare && !is_no_member { KEEPS_ITS_PLACE_FROM_A_SPARE_FOR } else { KEEPS_ITS_PLACE_FOR };
+        let is_long_to_the_head = now >= machine.heard_at + patience + SILENCE_OUTLASTS_A_CUT_BY;
         match to_the_masters {
             None => Absence::FromTheHeadAlone,
-            Some(silence) if silence >= KEEPS_ITS_PLACE_FOR && is_long_to_the_head => Absence::Lasting,
+            Some(silence) if silence >= patience && is_long_to_the_head => Absence::Lasting,
             Some(_) => Absence::Short,
         }
     }
 
     /// The machine whose place this newcomer takes, if any. Fails if that machine may yet be back.
-    fn predecessor_of(&self, now: Time, arrival: &Arrival) -> Result<Option<&Participant>, &'static str> {
+    fn predecessor_of(&self, now: Time, caller: &Caller) -> Result<Option<&Participant>, &'static str> {
+        let arrival = &caller.arrival;
         let absent = || self.machines.values().filter(|it| it.is_absent(now) && it.incarnation != self.own);
         let last = arrival.last_launch_of(self.head().start.job.id);
         let has_its_name = |machine: &Participant| last.is_some_and(|it| it.worker == machine.start.worker);
@@ -463,11 +470,11 @@ impl Running {
         let takes_any_rank = self.is_full() && !self.settings.machines.is_fixed();
         let candidates = absent()
             .filter(|it| has_its_name(it) || it.rank == arrival.rank || takes_any_rank)
-            .filter(|it| self.absence_of(now, it) != Absence::FromTheHeadAlone);
+            .filter(|it| self.absence_of(now, it, caller) != Absence::FromTheHeadAlone);
         // A machine that was lost long ago has been evicted, and the job waits for the last.
         match candidates.max_by_key(|it| (has_its_name(it), it.rank == arrival.rank, it.heard_at)) {
-            Some(machine) if self.absence_of(now, machine) == Absence::Short => {
-                Err("a silent machine to come back, or to stay silent for 10 s and give up its place")
+            Some(machine) if self.absence_of(now, machine, caller) == Absence::Short => {
+                Err("a silent machine to come back, or to stay silent and give up its place")
             }
             found => Ok(found),
         }
@@ -498,7 +505,7 @@ impl Running {
         }
         let last = arrival.last_launch_of(self.head().start.job.id);
         let own_name = last.map(|last| &last.worker);
-        let (predecessor, is_full) = (self.predecessor_of(now, arrival)?, self.is_full());
+        let (predecessor, is_full) = (self.predecessor_of(now, caller)?, self.is_full());
         let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
         let is_its_folder = |it: &&Participant| {
             last.is_some_and(|last| last.id == self.id() && last.worker == it.start.worker)

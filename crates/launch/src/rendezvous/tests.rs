@@ -164,7 +164,7 @@ fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_
         [Some("w1".into()), Some("w2".into()), None]
     );
 
-    meeting.pass(11, &[0, 2, 3], &Stage::Running);
+    meeting.pass(34, &[0, 2, 3], &Stage::Running);
     assert_eq!(name(&meeting, 3), None);
     meeting.pass(1, &[0, 2, 3], &Stage::Running);
     assert_eq!(name(&meeting, 3).unwrap(), "w1");
