@@ -35,16 +35,18 @@ from cluster.processes import output_of
 
 BATCH_BYTES = 256 << 10
 SECTOR_BYTES = 512
-COLUMNS = "size, B | epoch, MB/s | CPU, s/GB | a trainer, MB/s | written | read | reads/MB"
+COLUMNS = "size, B | epoch, MB/s | CPU, s/GB | a trainer, MB/s | dirtied | written | read | reads/MB"
 
 
 def train(socket: str, batch: int, pipe: Connection) -> None:
-    """Takes each epoch that it is told to, and reads its slice when told `None`."""
+    """Takes each epoch that it is told to, and reads and discards its slice when told `None`."""
     worker, part = reshuffle.connect(socket), []
     while True:
         epoch, began, count = pipe.recv(), time.monotonic(), 0
         if epoch is None:
-            count = sum(sum(map(len, part[at : at + batch])) for at in range(0, len(part), batch))
+            for start in range(0, len(part), batch):
+                count += sum(map(len, part[start : start + batch]))
+                part.discard(range(start, min(start + batch, len(part))))
         else:
             part = worker.epoch(epoch, progress=False)
         pipe.send((count, time.monotonic() - began))
@@ -68,13 +70,14 @@ def running(target: Any, *arguments: object) -> Iterator[multiprocessing.process
 
 
 def counters(pids: list[int], folder: Path) -> np.ndarray:
-    """Seconds, CPU seconds, and the device's bytes written, bytes read and reads. tmpfs has no device."""
+    """Seconds, CPU seconds, bytes dirtied, and the device's bytes written, bytes read and reads."""
     fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
     cpu_s = sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
+    dirtied = sum(int(Path(f"/proc/{pid}/io").read_text().split()[11]) for pid in pids)
     device = folder.stat().st_dev
     stat = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     io = list(map(int, stat.read_text().split())) if stat.exists() else [0] * 7
-    return np.array([time.monotonic(), cpu_s, io[6] * SECTOR_BYTES, io[2] * SECTOR_BYTES, io[0]])
+    return np.array([time.monotonic(), cpu_s, dirtied, io[6] * SECTOR_BYTES, io[2] * SECTOR_BYTES, io[0]])
 
 
 def await_next_slice(cluster: Cluster, keys: Path) -> None:
@@ -111,12 +114,12 @@ def measure(size: int, folder: Path, options: argparse.Namespace) -> str:
         for epoch in range(first, first + options.epochs):
             trained += sum(count for count, _ in tell(pipes, None))
             tell(pipes, epoch + 1)
-        seconds, cpu_s, written, read, reads = (counters(pids, folder) - before) / trained
+        seconds, cpu_s, dirtied, written, read, reads = (counters(pids, folder) - before) / trained
         await_next_slice(cluster, keys)
         alone = [tell([pipe], None)[0] for pipe in pipes[: options.lone_trainers]]
     rate = statistics.median(count / seconds for count, seconds in alone)
     figures = f"{1e-6 / seconds:.0f} | {cpu_s * 1e9:.1f} | {rate / 1e6:.0f}"
-    return f"{size} | {figures} | {written:.2f} | {read:.2f} | {reads * 1e6:.0f}"
+    return f"{size} | {figures} | {dirtied:.2f} | {written:.2f} | {read:.2f} | {reads * 1e6:.0f}"
 
 
 def main() -> None:
@@ -131,7 +134,7 @@ def main() -> None:
     parser.add_argument("--epochs", type=int, default=1)
     parser.add_argument("--lone-trainers", type=int, default=3, help="how many read alone, in turn")
     options = parser.parse_args()
-    print(f"{COLUMNS}\n(the last three are the device's, for each byte or MB trained)")
+    print(f"{COLUMNS}\n(the last four are for each byte or MB trained, and the last three the device's)")
     for size in options.sizes:
         with tempfile.TemporaryDirectory() as folder:
             print(measure(size, Path(folder), options), flush=True)
