@@ -14,6 +14,8 @@ use crate::{
 const GROWTH_BYTES: u64 = 16 << 10;
 /// Room that is set aside counts against the allowance for bookkeeping, so each cohort gets little.
 const MIN_COHORT_RUNS_A_FILE: u64 = 1024;
+/// However many cohorts there are, together they get no more than this part of the file.
+const ALL_RUNS_DIVISOR: u64 = 32;
 /// A run ends in a scrap of up to one record. With longer records, that would outweigh what the allowance leaves over.
 const MAX_RECORD_BYTES_IN_A_RUN: u64 = 256;
 /// A few second records, with which a data file can be cut back until there is room for more.
@@ -122,11 +124,12 @@ impl Index {
 
     /// Absent if neither the cohort's run nor any hole is big enough.
     fn take_from_run(&mut self, len: u64, cohort: Departure) -> Option<u64> {
+        let runs_a_file = MIN_COHORT_RUNS_A_FILE.max(ALL_RUNS_DIVISOR * self.cohort_runs.len() as u64);
         let run = self.cohort_runs.entry(cohort).or_default();
         if run.end - run.start < len {
             self.space.free(run.start, run.end - run.start);
             *run = 0..0;
-            let records = ((self.space.end() / MIN_COHORT_RUNS_A_FILE).min(GROWTH_BYTES) / len).max(1);
+            let records = ((self.space.end() / runs_a_file).min(GROWTH_BYTES) / len).max(1);
             // Records differ in length, so lesser holes go by best fit, or they would all end as scraps.
             let mut take = |len| self.space.take_whole(len).map(|offset| offset..offset + len);
             *run = take(records * len).or_else(|| take(len))?;

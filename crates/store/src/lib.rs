@@ -24,6 +24,7 @@
 
 mod blocking;
 mod claims;
+mod columns;
 mod data;
 mod disk;
 mod draft;

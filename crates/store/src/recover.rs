@@ -75,6 +75,7 @@ impl Store {
         let mut store = Self {
             header,
             recovery: Recovery { origin, kept: claims.undisputed.len(), dropped: claims.damaged },
+            is_in_memory: disk.is_memory(),
             index,
             space: claims.data_space,
             runs: Default::default(),

@@ -6,6 +6,7 @@ use std::ops::Range;
 use reshuffle_plan::{Cohort, Departure};
 
 use crate::{
+    columns::Columns,
     disk::DEVICE_BLOCK_BYTES,
     space::{Extents, Space},
 };
@@ -19,6 +20,9 @@ const MIN_RUNS_A_FILE: u64 = 32;
 pub(crate) struct Runs {
     /// What is left of each, in order of departure. An empty one still says where the next would best begin.
     open: Vec<(Departure, Range<u64>)>,
+    /// The place in `open` of the run that was used last.
+    last_used: usize,
+    pub columns: Columns,
 }
 
 impl Runs {
@@ -27,7 +31,8 @@ impl Runs {
     }
 
     pub fn goes_on_at(&self, offset: u64) -> bool {
-        self.open.iter().any(|(_, run)| run.start == offset && !run.is_empty())
+        let mut likeliest_first = self.open.get(self.last_used).into_iter().chain(&self.open);
+        likeliest_first.any(|(_, run)| run.start == offset && !run.is_empty())
     }
 
     /// The rest of the page in which each run goes on, where the run has all of that. In ascending order.
@@ -47,12 +52,14 @@ impl Runs {
         if self.open.get(at).is_none_or(|(departure, _)| *departure != cohort.departure) {
             self.open.insert(at, (cohort.departure, 0..0));
         }
+        self.last_used = at;
         let (mut run, mut extents) = (std::mem::take(&mut self.open[at].1), Extents::new());
         let mut run_len = new_run_len(run.end - run.start, size, cohort, space.end()).unwrap_or(0);
         let mut left = size;
         while left > 0 {
             if run.is_empty() {
                 run = self.next_run(space, run.end, run_len, left);
+                self.columns.note_run(run.clone(), cohort.departure.column());
                 run_len = run_len.saturating_sub(run.end - run.start);
             }
             let piece = left.min(run.end - run.start);

@@ -37,6 +37,7 @@ pub const PREFETCHED: usize = 512;
 pub struct Store {
     pub(crate) header: Header,
     pub(crate) recovery: Recovery,
+    pub(crate) is_in_memory: bool,
     pub(crate) index: Index,
     /// Of the data file.
     pub(crate) space: Space,
@@ -101,6 +102,11 @@ impl Store {
 
     pub fn recovery(&self) -> Recovery {
         self.recovery
+    }
+
+    /// See [`Disk::is_memory`](crate::Disk::is_memory).
+    pub fn is_in_memory(&self) -> bool {
+        self.is_in_memory
     }
 
     /// Each held sample and its size, in ascending order. Drafts are not held.
@@ -410,7 +416,22 @@ impl Store {
     /// Leaves out the samples that are not written.
     pub fn begin_labelling(&self, samples: &[SampleId]) -> LabelTask {
         self.prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
-        LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample.into())).collect() }
+        let copies = samples.iter().filter_map(|&sample| self.written(sample.into())).collect();
+        LabelTask { copies, column: Vec::new() }
+    }
+
+    /// The tiles that were written since the last call are now those that peers come for.
+    pub fn note_release(&mut self) {
+        self.runs.columns.note_release();
+    }
+
+    /// Has the task also read ahead the next `bytes` of the column of tiles that its samples lie in, unless that column
+    /// has more than `longest_bytes`.
+    pub fn read_column_ahead(&mut self, task: &mut LabelTask, bytes: u64, longest_bytes: u64) {
+        let columns = &mut self.runs.columns;
+        if let Some(column) = task.copies.iter().find_map(|held| columns.at(held.extents.first()?.0)) {
+            task.column = columns.take_next(column, bytes, longest_bytes);
+        }
     }
 
     /// In the order in which the samples were added.

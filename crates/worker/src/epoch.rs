@@ -485,6 +485,7 @@ impl EpochState {
             worker: self.name.clone(),
             memory: self.memory,
             disk: self.disk,
+            is_disk_memory: false,
             held: Vec::new(),
             earlier_deals: Vec::new(),
             reads_at_random: false,
@@ -515,6 +516,7 @@ impl EpochState {
             worker: self.name.clone(),
             memory: self.memory,
             disk: self.disk,
+            is_disk_memory: cache.store().is_in_memory(),
             held: if self.spec.grid.is_some() || heritage.is_some() {
                 cache.plan().held_for_the_layout()
             } else {

@@ -28,10 +28,12 @@ pub(super) struct Stretches {
 }
 
 impl Stretches {
-    /// Stretches that are just long enough to keep a disk busy.
+    /// Stretches that are just long enough to keep a disk busy. None is longer than a band, since the cache has
+    /// already shown that it does not hold the slice.
     pub fn short(positions: usize, mean_bytes: u64, memory_bytes: u64, halvings: u32) -> Self {
         let most_bytes = memory_bytes / MEMORY_DIVISOR;
-        let stretch_bytes = STRETCH_BYTES.min(most_bytes) >> halvings.min(MOST_HALVINGS);
+        let band_bytes = (mean_bytes + PAGE_BYTES).saturating_mul(positions.div_ceil(BANDS) as u64);
+        let stretch_bytes = STRETCH_BYTES.min(most_bytes).min(band_bytes) >> halvings.min(MOST_HALVINGS);
         Self { positions, count: count(positions, mean_bytes + PAGE_BYTES, stretch_bytes), most_bytes }
     }
 
@@ -39,7 +41,7 @@ impl Stretches {
     pub fn bands(positions: usize, mean_bytes: u64, memory_bytes: u64) -> Option<Self> {
         let most_bytes = memory_bytes / MEMORY_DIVISOR;
         let count = count(positions, mean_bytes + mean_bytes / 4, most_bytes).max(BANDS);
-        let are_longer = count < Self::short(positions, mean_bytes, memory_bytes, 0).count;
+        let are_longer = count <= Self::short(positions, mean_bytes, memory_bytes, 0).count;
         (mean_bytes <= SHORT_SAMPLE_BYTES && are_longer).then_some(Self { positions, count, most_bytes })
     }
 

@@ -18,8 +18,8 @@ pub struct Departure {
     pub epochs: u16,
     /// 0 is before that epoch's stream, and the others are parts of the stream.
     pub part: u8,
-    /// The worker that will come for it, where a long slice is laid out by those. Otherwise 0.
-    pub next_owner: u16,
+    /// Its [tile](Self::tile_at), if the slice is laid out in tiles. Otherwise 0.
+    pub tile: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,8 +31,7 @@ pub struct Cohort {
 
 impl Cohort {
     /// For a sample that nobody foresaw. No other cohort leaves before its own epoch.
-    pub const OF_ONE: Self =
-        Self { departure: Departure { epochs: 0, part: 0, next_owner: 0 }, bytes_to_come: 0 };
+    pub const OF_ONE: Self = Self { departure: Departure { epochs: 0, part: 0, tile: 0 }, bytes_to_come: 0 };
 }
 
 pub(super) struct Cohorts {
@@ -45,6 +44,18 @@ fn ends_before(segment: u32) -> usize {
 }
 
 impl Departure {
+    /// Trainers read ahead by so many equal bands of a slice's positions.
+    pub const BANDS: usize = 16;
+
+    /// The tile of the samples in one band that go to the workers of one column. Column 0 is for samples that stay.
+    pub fn tile_at(column: usize, band: usize) -> u16 {
+        (column * Self::BANDS + band) as u16
+    }
+
+    pub fn column(self) -> usize {
+        usize::from(self.tile) / Self::BANDS
+    }
+
     /// For one that goes once it has been trained on.
     pub(super) fn after(holding: Holding) -> Self {
         Self::new(holding.due.map_or(u32::MAX, |due| due + 1), 0)
@@ -55,7 +66,7 @@ impl Departure {
     }
 
     fn new(epochs: u32, part: usize) -> Self {
-        Self { epochs: epochs.try_into().unwrap_or(u16::MAX), part: part as u8, next_owner: 0 }
+        Self { epochs: epochs.try_into().unwrap_or(u16::MAX), part: part as u8, tile: 0 }
     }
 }
 

@@ -20,7 +20,7 @@ pub struct PackedEntry {
     /// From the lowest bits up: the size, eight flags, the kind of place, and the departure's epochs.
     bits: u64,
     arrival: Option<ArrivalId>,
-    /// For a sample of the slice, its next owner instead.
+    /// For a sample of the slice, its tile instead.
     due: u16,
     uses_and_part: u16,
 }
@@ -34,7 +34,7 @@ impl From<Entry> for PackedEntry {
         let flags = flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u64::from(flag));
         let (place, due): (u64, _) = match it.place {
             Place::Validation => (0, 0),
-            Place::Slice => (1, it.departure.map_or(0, |it| it.next_owner)),
+            Place::Slice => (1, it.departure.map_or(0, |it| it.tile)),
             Place::Owed => (2, 0),
             Place::Decoding => (3, 0),
             Place::DueIn(due) => (4, due),
@@ -61,7 +61,7 @@ impl PackedEntry {
     pub fn unpack(self) -> Entry {
         let flag = |nth: u32| self.bits >> (FLAGS_AT + nth) & 1 == 1;
         let (epochs, part) = ((self.bits >> EPOCHS_AT) as u16, self.uses_and_part as u8 & NO_PART);
-        let next_owner = if self.bits >> PLACE_AT & 0xf == 1 { self.due } else { 0 };
+        let tile = if self.bits >> PLACE_AT & 0xf == 1 { self.due } else { 0 };
         Entry {
             size: self.bits % (1 << SIZE_BITS),
             held: flag(0),
@@ -86,7 +86,7 @@ impl PackedEntry {
             },
             uses: self.uses_and_part >> PART_BITS,
             arrival: self.arrival,
-            departure: (part != NO_PART).then_some(Departure { epochs, part, next_owner }),
+            departure: (part != NO_PART).then_some(Departure { epochs, part, tile }),
         }
     }
 }
@@ -118,7 +118,7 @@ mod tests {
                 departure: flag(0).then_some(Departure {
                     epochs: flags.into(),
                     part: flags % 5,
-                    next_owner: if place == Slice { flags.into() } else { 0 },
+                    tile: if place == Slice { flags.into() } else { 0 },
                 }),
             };
             assert_eq!(PackedEntry::from(entry).unpack(), entry);

@@ -172,7 +172,8 @@ impl DiskPlan {
         let record = record.into();
         let departure = self.accounts.update(record, |entry| entry.departure.take()).flatten();
         let cohort = departure.map(|departure| self.cohorts.join(departure, self.sizes.estimate(record)));
-        cohort.filter(|_| !self.room_is_scattered()).unwrap_or(Cohort::OF_ONE)
+        // Tiles come with room for a whole slice, so they do not depend on discards.
+        cohort.filter(|it| it.departure.tile > 0 || !self.room_is_scattered()).unwrap_or(Cohort::OF_ONE)
     }
 
     /// The stream has come to this segment. True once for each older cohort that it has used up by then,
@@ -323,11 +324,10 @@ fn first_entries(
             *packed = Entry { departure: entry.departure.map(|_| Departure::at(last_use)), ..entry }.into();
         }
     }
-    for (sample, next_owner) in mem::take(&mut share.next_owners) {
+    for (sample, tile) in mem::take(&mut share.tiles) {
         if let Some(packed) = entries.get_mut(sample.into()) {
             let entry = packed.unpack();
-            *packed =
-                Entry { departure: entry.departure.map(|it| Departure { next_owner, ..it }), ..entry }.into();
+            *packed = Entry { departure: entry.departure.map(|it| Departure { tile, ..it }), ..entry }.into();
         }
     }
     entries

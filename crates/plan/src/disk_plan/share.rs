@@ -19,8 +19,8 @@ pub struct Share {
     /// Whether senders send the same packets whatever the worker lacks. Its arrivals then follow from what it holds.
     pub has_fixed_packets: bool,
     pub last_uses: Vec<LastUse>,
-    /// Who will come for samples of the slice, so that each worker's lie side by side. Only speed depends on it.
-    pub next_owners: Vec<(SampleId, u16)>,
+    /// The [tile](super::Departure::tile_at) of each sample of the slice, or empty. Only speed depends on it.
+    pub tiles: Vec<(SampleId, u16)>,
     /// For an exchange: its last slice. What the coming one lacks of that is kept for its next owners.
     /// A sample is listed once for each of those, in a row.
     pub owed: Vec<SampleId>,
@@ -52,7 +52,7 @@ impl Share {
         has_keepsakes: false,
         has_fixed_packets: false,
         last_uses: Vec::new(),
-        next_owners: Vec::new(),
+        tiles: Vec::new(),
         owed: Vec::new(),
         kept: Vec::new(),
         copies: Vec::new(),

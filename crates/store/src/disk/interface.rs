@@ -85,6 +85,11 @@ pub trait Disk: Send + Sync {
     /// Begins to read these (offset, length) stretches into the cache, all at once, and promises nothing.
     fn read_ahead(&self, _file: File, _stretches: &mut dyn Iterator<Item = (u64, u64)>) {}
 
+    /// Whether the files are in memory, where a read costs the same wherever its bytes lie.
+    fn is_memory(&self) -> bool {
+        false
+    }
+
     /// Makes the next reads of the file come from the device, so that no cache vouches for bytes that the
     /// device has lost or never got.
     fn drop_cached(&self, _file: File) {}

@@ -105,6 +105,9 @@ impl Policy {
     /// Turns to a new plan, and frees what that has no use for.
     pub(super) fn switch_plan(&mut self, new: DiskPlanInput) {
         self.plans += 1;
+        if matches!(new.readable, Readable::NewSlice(_)) {
+            self.store.note_release();
+        }
         self.lose(&self.store.drafts().collect::<Vec<_>>());
         let missing_bytes = match &new.readable {
             _ if new.is_filling || new.share.has_rounds || new.share.stream != Stream::Exchange => 0,

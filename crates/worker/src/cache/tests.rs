@@ -64,6 +64,7 @@ fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held:
         worker: "w0".into(),
         memory: Memory { bytes: u64::MAX },
         disk: DiskLimit::JobSpare,
+        is_disk_memory: false,
         held,
         target,
         planner: Default::default(),

@@ -19,6 +19,7 @@ mod list;
 mod plan;
 mod serve;
 mod task;
+mod tiles;
 mod watchdog;
 mod whole_cache;
 

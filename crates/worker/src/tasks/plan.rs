@@ -15,15 +15,12 @@ use twox_hash::XxHash3_64;
 use super::{
     holders::{Deal, RefillPlan},
     keepers::{Holders, inherited, keepers},
+    tiles::{LEAST_TILED_BYTES, SHORT_SAMPLE_BYTES, Tiling},
 };
 use crate::{heritage::Heritage, sample_table::Positions, trainers::Repeats};
 
 /// The tables of a longer slice do not stay in a core's cache.
 const MOST_CACHED_SAMPLES: usize = 100_000;
-/// With more, a write would have too few samples for each next owner.
-const MOST_NEXT_OWNERS: u32 = 32;
-/// A longer sample is worth a read of its own.
-pub const SHORT_SAMPLE_BYTES: u64 = 8 << 10;
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
 #[derive(Clone, Debug, PartialEq)]
@@ -63,6 +60,7 @@ pub struct PlanTask {
     pub worker: String,
     pub memory: Memory,
     pub disk: DiskLimit,
+    pub is_disk_memory: bool,
     /// What the disk has, sorted, if the job has readers. It may change before the plan is made, which costs only fetches.
     pub held: Vec<RecordId>,
     /// See [`Deal::around`].
@@ -240,16 +238,18 @@ impl PlanTask {
         let useful_xors = if share.is_ok() { self.useful_xors() } else { None };
         let coming = coming.filter(|_| share.is_ok());
         let budget = self.budget();
-        let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok());
-        let exchange =
+        let tiling =
+            share.as_ref().ok().zip(coming.as_ref()).and_then(|(it, coming)| self.tiling(it.stream, coming));
+        let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok(), tiling.is_some());
+        let mut exchange =
             share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers, released.as_ref()));
         if let Some((share, refill)) =
             share.as_mut().ok().zip(exchange.as_ref().and_then(|it| it.refill.as_ref()))
         {
             self.keep_copies(share, &refill.deals);
         }
-        if let Some((share, coming)) = share.as_mut().ok().zip(coming.as_ref()) {
-            share.next_owners = self.next_owners(share.stream, coming);
+        if let (Ok(share), Some(coming), Some(tiling)) = (&mut share, &coming, tiling) {
+            self.lay_out(tiling, share, coming, exchange.as_mut().map_or(&mut [], |it| &mut it.sources));
         }
         let plan = EpochPlan {
             begun: self.begun(released.as_ref()),
@@ -283,7 +283,12 @@ impl PlanTask {
         }
     }
 
-    fn newcomers(&self, released: Option<&SlicePlan>, share: Option<&Share>) -> Vec<SampleId> {
+    fn newcomers(
+        &self,
+        released: Option<&SlicePlan>,
+        share: Option<&Share>,
+        is_tiled: bool,
+    ) -> Vec<SampleId> {
         let released = released.filter(|_| self.spec.rounds() == 1);
         if let Some(SlicePlan { samples, repeats, .. }) = released.filter(|_| self.target.is_filling) {
             let is_first = |&(position, sample): &_| repeats.positions_of(sample).all(|it| position <= it);
@@ -293,27 +298,41 @@ impl PlanTask {
         let released = released.filter(|_| self.spec.has_plain_epochs());
         let mut newcomers = Vec::from_iter(share.into_iter().flat_map(Share::slice));
         // In the order of their ids, so that both ends of an exchange go through their tables from front to back.
-        if newcomers.len() > MOST_CACHED_SAMPLES {
+        if newcomers.len() > MOST_CACHED_SAMPLES || is_tiled {
             newcomers.sort_unstable();
         }
         newcomers.retain(|&sample| released.is_none_or(|ours| ours.positions.get(sample).next().is_none()));
         newcomers
     }
 
-    /// Empty unless it pays to lay the slice out by them. That takes room for a run each.
-    fn next_owners(&mut self, stream: Stream, coming: &ComingSlice) -> Vec<(SampleId, u16)> {
-        let (spec, ComingSlice { portion, members, plan, .. }) = (&self.spec, coming);
+    /// Absent unless tiles pay. They need room that comes free in runs, and so a spare of a whole slice.
+    fn tiling(&self, stream: Stream, coming: &ComingSlice) -> Option<Tiling> {
+        let (spec, mean_bytes) = (&self.spec, self.spec.sizes.bytes() / self.spec.sizes.samples());
         let pays = matches!(stream, Stream::Owners | Stream::Exchange)
             && matches!(spec.scheme, SchemeKind::Lookahead | SchemeKind::Uncoded)
-            && plan.samples.len() > MOST_CACHED_SAMPLES
-            && members.count() <= MOST_NEXT_OWNERS
-            && spec.sizes.bytes() / spec.sizes.samples() <= SHORT_SAMPLE_BYTES
+            && mean_bytes <= SHORT_SAMPLE_BYTES
+            && mean_bytes * coming.plan.samples.len() as u64 >= LEAST_TILED_BYTES
             && self.disk == DiskLimit::JobSpare
             && spec.spare >= 1.0;
-        let Some(next) = portion.epoch.checked_add(1).filter(|_| pays) else { return Vec::new() };
-        let samples = Vec::from_iter(plan.ascending());
-        let owners = self.planner.layout_for(spec, members).keepers(next, Leg::END, &samples);
-        samples.into_iter().zip(owners).filter_map(|(sample, owner)| Some((sample, owner? as u16))).collect()
+        pays.then_some(if self.is_disk_memory { Tiling::IN_MEMORY } else { Tiling::ON_A_DISK })
+    }
+
+    fn lay_out(
+        &mut self,
+        tiling: Tiling,
+        share: &mut Share,
+        coming: &ComingSlice,
+        sources: &mut [Source],
+    ) -> Option<()> {
+        let ComingSlice { portion, members, plan, .. } = coming;
+        let (next, us) = (portion.epoch.checked_add(1)?, members.index_of(&self.worker)?);
+        let layout = self.planner.layout_for(&self.spec, members);
+        let owners = layout.keepers(next, Leg::END, &Vec::from_iter(plan.ascending()));
+        share.tiles = tiling.tiles(&plan.positions, &owners, us, members.count());
+        for source in sources {
+            tiling.sort_by_band(&mut source.samples, &plan.positions, plan.samples.len());
+        }
+        Some(())
     }
 
     fn begun(&self, released: Option<&SlicePlan>) -> Option<Begun> {

@@ -11,7 +11,7 @@ use reshuffle_wire::{block::Header, message, peer::FromPeer, pool::Pool, voucher
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
-use super::plan::SHORT_SAMPLE_BYTES;
+use super::tiles::SHORT_SAMPLE_BYTES;
 
 pub struct ServeTask {
     pub caller: LinkId,

@@ -19,7 +19,7 @@ fn a_plan_names_the_worker_that_has_each_sample_in_the_next_epoch() {
         let owners = BTreeMap::from_iter((0..WORKERS).flat_map(owned_by));
         let share = plan_for(&spec, &members, (0.into(), Stream::Owners), Vec::new()).share.unwrap();
         let expected = BTreeMap::from_iter(share.slice().map(|sample| (sample, owners[&sample])));
-        assert!(share.next_owners.into_iter().eq(expected), "under {}", spec.scheme);
+        assert!(share.tiles.into_iter().eq(expected), "under {}", spec.scheme);
     }
 }
 
@@ -27,8 +27,8 @@ fn a_plan_names_the_worker_that_has_each_sample_in_the_next_epoch() {
 fn samples_that_arrive_mixed_lie_side_by_side_with_those_of_their_next_owner() {
     const SAMPLES: u64 = 4000;
     let owner = |sample: u64| (sample % u64::from(WORKERS)) as u16;
-    let runs_with = |next_owners| {
-        let mut rig = Rig::wanting(Share { next_owners, ..slice_of(SAMPLES) }, 2 * SAMPLES, SIZE);
+    let runs_with = |tiles| {
+        let mut rig = Rig::wanting(Share { tiles, ..slice_of(SAMPLES) }, 2 * SAMPLES, SIZE);
         (0..SAMPLES).for_each(|sample| rig.accept(&[sample], 0));
         rig.settle();
         let mut samples = Vec::from_iter(0..SAMPLES);
