@@ -19,6 +19,21 @@ pub(crate) fn end_of(extents: &[(u64, u64)]) -> u64 {
     extents.iter().map(|&(offset, len)| offset + len).max().unwrap_or(0)
 }
 
+/// Joins those of the sorted extents that lie end to end, and leaves out empty ones.
+fn join_touching(extents: &mut Vec<(u64, u64)>) {
+    extents.retain(|&(_, len)| len > 0);
+    extents.dedup_by(|&mut (next, next_len), (offset, len)| {
+        assert!(*offset + *len <= next, "freed bytes that were already free");
+        let touches = *offset + *len == next;
+        *len += if touches { next_len } else { 0 };
+        touches
+    });
+}
+
+/// To free this many extents, and this part of the number of holes, takes longer one by one than to list all holes anew.
+const LEAST_TO_REBUILD: usize = 16;
+const REBUILD_DIVISOR: usize = 4;
+
 /// The holes in the first `end` bytes of a file. No two of them touch.
 #[derive(Debug, Default)]
 pub(crate) struct Space {
@@ -55,6 +70,10 @@ impl Space {
 
     pub fn holes(&self) -> impl DoubleEndedIterator<Item = (u64, u64)> {
         self.len_by_offset.iter().map(|(&offset, &len)| (offset, len))
+    }
+
+    pub fn longest_hole(&self) -> u64 {
+        self.by_len.last().map_or(0, |&(len, _)| len)
     }
 
     /// Where the first hole from `offset` on begins.
@@ -192,9 +211,17 @@ impl Space {
 
     pub fn free_each(&mut self, mut extents: Vec<(u64, u64)>) {
         extents.sort_unstable_by_key(|&(offset, _)| offset);
-        for touching in extents.chunk_by(|&(offset, len), &(next, _)| offset + len == next) {
-            self.free(touching[0].0, total_len(touching));
+        join_touching(&mut extents);
+        if extents.len() < self.len_by_offset.len() / REBUILD_DIVISOR + LEAST_TO_REBUILD {
+            return extents.into_iter().for_each(|(offset, len)| self.free(offset, len));
         }
+        self.free += total_len(&extents);
+        self.by_len.clear();
+        extents.extend(std::mem::take(&mut self.len_by_offset));
+        extents.sort();
+        join_touching(&mut extents);
+        self.by_len = extents.iter().map(|&(offset, len)| (len, offset)).collect();
+        self.len_by_offset = extents.into_iter().collect();
     }
 
     fn add_hole(&mut self, offset: u64, len: u64) {

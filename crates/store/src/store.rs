@@ -243,6 +243,11 @@ impl Store {
         self.expected_samples = self.held.len() + more_samples;
     }
 
+    /// Up to this length the index may grow to keep the records of a tile together. A failed write takes that back.
+    pub fn let_index_grow_to(&mut self, bytes: u64) {
+        self.index.roomy_bytes = bytes;
+    }
+
     /// Places a sample, behind the last of its cohort where there is room, and adds it to the next write.
     /// Any earlier copy or draft of it is removed.
     pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {
