@@ -52,7 +52,7 @@ pub use scheme::{
     Stream, chain,
 };
 pub use sizes::{SizeProfile, SizeProfileBuilder};
-pub use threads::sort_long_by_key;
+pub use threads::{beside, sort_long_by_key};
 pub use validation::{VALIDATION_IDS_WITH_READERS, validation_part};
 pub use xor::{Cast, MAX_BRAID_SAMPLES, solve};
 

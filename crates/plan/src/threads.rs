@@ -4,6 +4,7 @@ use std::thread;
 
 const MOST_THREADS: usize = 8;
 const SORTED_A_THREAD: usize = 250_000;
+const ITEMS_WORTH_A_THREAD: usize = 10_000;
 
 /// How many threads to take for work that would keep so many busy.
 pub(crate) fn threads_for(wanted: u64) -> usize {
@@ -27,6 +28,18 @@ fn sort_on<T: Send, K: Ord>(threads: usize, items: &mut [T], key: impl Fn(&T) ->
         scope.spawn(move || sort_on(threads / 2, lower, key));
         sort_on(threads - threads / 2, upper, key);
     });
+}
+
+/// Runs both, and returns what `main` does. `side` gets a thread of its own if it goes over enough `items`.
+pub fn beside<T>(items: usize, side: impl FnOnce() + Send, main: impl FnOnce() -> T) -> T {
+    if threads_for((items / ITEMS_WORTH_A_THREAD) as u64 + 1) == 1 {
+        side();
+        return main();
+    }
+    thread::scope(|scope| {
+        scope.spawn(side);
+        main()
+    })
 }
 
 /// Like `map`, with a thread for each input if there are several.

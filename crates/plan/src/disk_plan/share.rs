@@ -98,14 +98,11 @@ impl Share {
         pinned: impl Iterator<Item = SampleId>,
         sizes: &SizeProfile,
     ) -> Vec<RecordId> {
-        let samples = [&self.owed, &self.kept, &self.copies, &self.older_copies, &self.validation]
-            .into_iter()
-            .flatten()
-            .copied()
-            .chain(pinned)
-            .map(RecordId::from);
         let mut is_needed = vec![false; held.len()];
         let mut mark = |mut needed: Vec<RecordId>| {
+            if needed.is_empty() {
+                return;
+            }
             needed.sort_unstable();
             let mut needed = needed.into_iter().peekable();
             for (&(record, _), is_needed) in held.iter().zip(&mut is_needed) {
@@ -113,8 +110,11 @@ impl Share {
                 *is_needed |= needed.peek() == Some(&record);
             }
         };
-        // One list at a time, to spare memory.
-        mark(samples.collect());
+        // One list at a time, which spares memory. Most are sorted already.
+        for samples in [&self.owed, &self.kept, &self.copies, &self.older_copies, &self.validation] {
+            mark(samples.iter().map(|&sample| sample.into()).collect());
+        }
+        mark(pinned.map(RecordId::from).collect());
         mark(self.holdings.iter().map(|holding| holding.record).collect());
         mark(self.arrivals.iter().flat_map(|it| it.uses.iter().chain(&it.wants)).copied().collect());
         let (mut is_needed, mean_bytes) = (is_needed.into_iter(), sizes.bytes() / sizes.samples().max(1));

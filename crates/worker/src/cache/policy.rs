@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use reshuffle_node::machine::ms;
 use reshuffle_plan::{
-    Budget, Discard, DiskPlan, Label, Needs, RecordId, SEGMENTS, SampleId, Share, SizeProfile, Stream,
+    Budget, Discard, DiskPlan, Label, Needs, RecordId, SEGMENTS, SampleId, Share, SizeProfile, Stream, beside,
 };
 use reshuffle_store::Store;
 
@@ -126,8 +126,13 @@ impl Policy {
         let no_plan = DiskPlan::keeping(std::iter::empty(), &self.sizes);
         let mut held = std::mem::replace(&mut self.plan, no_plan).into_held();
         let pinned = Vec::from_iter(new_slice.into_iter().chain(still_pinned.iter().copied()));
-        self.store.remove_all(&new.share.take_useless(&mut held, pinned.iter().copied(), &self.sizes));
-        self.plan = DiskPlan::new(new.share, &self.sizes, new.budget, held, pinned, new.outgoing_bytes);
+        let useless = new.share.take_useless(&mut held, pinned.iter().copied(), &self.sizes);
+        self.plan = beside(
+            useless.len(),
+            || self.store.remove_all(&useless),
+            || DiskPlan::new(new.share, &self.sizes, new.budget, held, pinned, new.outgoing_bytes),
+        );
+        drop(useless);
         self.plan.keep_room_for_trainers(missing_bytes);
         let to_remove = [self.plan.take_spent(), self.plan.shed_excess()].concat();
         self.store.remove_all(&to_remove);

@@ -239,14 +239,14 @@ impl PlanTask {
         let coming = coming.filter(|_| share.is_ok());
         let budget = self.budget();
         let tiling =
-            share.as_ref().ok().zip(coming.as_ref()).and_then(|(it, coming)| self.tiling(it.stream, coming));
+            share.as_ref().ok().zip(coming.as_ref()).and_then(|(it, coming)| self.tiling(it.stream, &coming.plan));
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok(), tiling.is_some());
         let mut exchange =
             share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers, released.as_ref()));
         if let Some((share, refill)) =
             share.as_mut().ok().zip(exchange.as_ref().and_then(|it| it.refill.as_ref()))
         {
-            self.keep_copies(share, &refill.deals);
+            self.keep_copies(share, &refill.deals, tiling.is_some());
         }
         if let (Ok(share), Some(coming), Some(tiling)) = (&mut share, &coming, tiling) {
             self.lay_out(tiling, share, coming, exchange.as_mut().map_or(&mut [], |it| &mut it.sources));
@@ -306,12 +306,12 @@ impl PlanTask {
     }
 
     /// Absent unless tiles pay. They need room that comes free in runs, and so a spare of a whole slice.
-    fn tiling(&self, stream: Stream, coming: &ComingSlice) -> Option<Tiling> {
+    fn tiling(&self, stream: Stream, coming: &SlicePlan) -> Option<Tiling> {
         let (spec, mean_bytes) = (&self.spec, self.spec.sizes.bytes() / self.spec.sizes.samples());
         let pays = matches!(stream, Stream::Owners | Stream::Exchange)
             && matches!(spec.scheme, SchemeKind::Lookahead | SchemeKind::Uncoded)
             && mean_bytes <= SHORT_SAMPLE_BYTES
-            && mean_bytes * coming.plan.samples.len() as u64 >= LEAST_TILED_BYTES
+            && mean_bytes * coming.samples.len() as u64 >= LEAST_TILED_BYTES
             && self.disk == DiskLimit::JobSpare
             && spec.spare >= 1.0;
         pays.then_some(if self.is_disk_memory { Tiling::IN_MEMORY } else { Tiling::ON_A_DISK })
@@ -482,7 +482,7 @@ impl PlanTask {
     /// Has the disk keep our slices of these deals while it has room, so that peers can refill from them.
     ///
     /// That takes time and memory for each sample, which a long slice of short samples is not worth.
-    fn keep_copies(&mut self, share: &mut Share, deals: &[Deal]) {
+    fn keep_copies(&mut self, share: &mut Share, deals: &[Deal], is_tiled: bool) {
         let (spec, Target { members, goal, .. }) = (&self.spec, &self.target);
         let mean_bytes = spec.sizes.bytes() / spec.sizes.samples();
         let memory_bytes = spec.worker_memory_bytes(members.count(), Stream::Exchange) / 2 * 3;
@@ -512,6 +512,10 @@ impl PlanTask {
             let owners = keepers(layout, &deal.members, (deal.epoch, Leg::END), &share.older_copies);
             let is_orphan = |(_, owner): &(_, Option<&str>)| owner.is_some_and(|it| !members.contains(it));
             share.copies.extend(share.older_copies.iter().zip(owners).filter(is_orphan).map(|it| it.0));
+        }
+        // The disk plan would find that they do not fit, but only after several passes over them.
+        if is_tiled && spec.spare < 2.0 {
+            return share.older_copies.clear();
         }
         let newer = FxHashSet::from_iter(share.copies.iter().chain(&share.owed));
         share.older_copies.retain(|sample| !newer.contains(sample));
@@ -572,7 +576,7 @@ impl PlanTask {
         }
         if matches!(stream, Stream::Owners | Stream::Exchange)
             && self.spec.grid.is_none()
-            && let Some(slice) = coming.filter(|it| it.samples.len() > MOST_CACHED_SAMPLES)
+            && let Some(slice) = coming.filter(|it| it.samples.len() > MOST_CACHED_SAMPLES || self.tiling(*stream, it).is_some())
         {
             // The layout would work the same samples out again, and each later pass would have to sort them.
             return Ok(Share::of_slice(*stream, slice.ascending()));
