@@ -49,11 +49,12 @@ impl Departure {
 
     /// The tile of the samples in one band that go to the workers of one column. Column 0 is for samples that stay.
     pub fn tile_at(column: usize, band: usize) -> u16 {
-        (column * Self::BANDS + band) as u16
+        (1 + column * Self::BANDS + band) as u16
     }
 
+    /// It is 0 too for a sample that is in no tile.
     pub fn column(self) -> usize {
-        usize::from(self.tile) / Self::BANDS
+        usize::from(self.tile.saturating_sub(1)) / Self::BANDS
     }
 
     /// For one that goes once it has been trained on.
