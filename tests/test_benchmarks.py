@@ -162,6 +162,14 @@ def test_the_scripts_for_large_jobs_go_through_all_their_cases(script, flags, ro
     assert subprocess.check_output(command, text=True).count("CPU s") == rows
 
 
+def test_the_cold_epoch_reports_its_rates():
+    flags = "--workers 2 --slice-mb 9 --sizes 4000 --untimed-epochs 1"
+    command = [sys.executable, ROOT / "benchmarks/cold_epoch.py", *flags.split()]
+    size, *rates = map(float, subprocess.check_output(command, text=True).splitlines()[-1].split("|")[:4])
+    assert size == 4000
+    assert min(rates) > 0
+
+
 @pytest.mark.root
 def test_the_cold_start_counts_what_each_loader_asks_of_the_store():
     size = ["--mb", "24", "--shards", "4", "--machines", "2", "--port-mbit", "0", "--train-s", "1"]

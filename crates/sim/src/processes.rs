@@ -108,6 +108,8 @@ impl Scenario {
             },
             memory: MEMORY,
             trust_hashes_for: TRUST_HASHES_FOR,
+            // Two workers in three lay their slices out in tiles, however small those are.
+            least_tiled_bytes: if worker.is_multiple_of(3) { u64::MAX } else { 0 },
             trainer_files: TrainerFiles {
                 data: "data".into(),
                 lease: "lease".into(),

@@ -109,6 +109,7 @@ impl Victim {
             memory: MEMORY,
             fresh_store_identity: 1,
             trust_hashes_for: Time::MAX,
+            least_tiled_bytes: 0,
             trainer_files,
             age_of: |_| Time::ZERO,
         };

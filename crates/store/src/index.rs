@@ -155,3 +155,23 @@ impl Index {
         Some(run.start - len)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The length of a file of 1 MiB with a short hole after every seventh record, once a tile has taken 1,000 slots.
+    fn length_after_a_tile(roomy_bytes: u64) -> u64 {
+        let mut index = Index { roomy_bytes, ..Index::new(1 << 20) };
+        index.space.claim_each((0..1 << 20).step_by(512).map(|offset| (offset, 448)));
+        let tile = Departure { epochs: 1, part: 0, tile: Departure::tile_at(0, 0) };
+        (0..1000).for_each(|_| assert!(index.take(64, tile).is_some()));
+        index.space.end()
+    }
+
+    #[test]
+    fn the_file_grows_for_a_tile_only_as_far_as_it_may() {
+        let lengths = [0, 1 << 20 | GROWTH_BYTES, u64::MAX].map(length_after_a_tile);
+        assert_eq!(lengths, [0, 1, 4].map(|steps| (1 << 20) + steps * GROWTH_BYTES));
+    }
+}

@@ -26,6 +26,8 @@ pub struct WorkerConfig {
     /// When the worker says that it is ready, no hash of the slice is older than this and one read of the slice,
     /// unless it was made after trainers asked.
     pub trust_hashes_for: Duration,
+    /// A smaller slice is not laid out in tiles, which would be a few pages each.
+    pub least_tiled_bytes: u64,
     pub trainer_files: TrainerFiles,
     /// How long ago a time on the trainers' clock was. That clock may have been set since ours began.
     pub age_of: fn(Duration) -> Duration,

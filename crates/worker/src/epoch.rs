@@ -486,6 +486,7 @@ impl EpochState {
             memory: self.memory,
             disk: self.disk,
             is_disk_memory: false,
+            least_tiled_bytes: u64::MAX,
             held: Vec::new(),
             earlier_deals: Vec::new(),
             reads_at_random: false,
@@ -505,6 +506,7 @@ impl EpochState {
         &mut self,
         heritage: Option<&Heritage>,
         reads_at_random: bool,
+        least_tiled_bytes: u64,
         cache: &SampleCache,
         pool: &mut dyn DiskPool,
     ) {
@@ -517,6 +519,7 @@ impl EpochState {
             memory: self.memory,
             disk: self.disk,
             is_disk_memory: cache.store().is_in_memory(),
+            least_tiled_bytes,
             held: if self.spec.grid.is_some() || heritage.is_some() {
                 cache.plan().held_for_the_layout()
             } else {

@@ -111,6 +111,7 @@ impl Stage {
             memory: Memory { bytes: 1 << 33 },
             fresh_store_identity: 7,
             trust_hashes_for: ms(5000),
+            least_tiled_bytes: 8 << 20,
             trainer_files: TrainerFiles {
                 data,
                 lease,

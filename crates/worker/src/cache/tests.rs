@@ -65,6 +65,7 @@ fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held:
         memory: Memory { bytes: u64::MAX },
         disk: DiskLimit::JobSpare,
         is_disk_memory: false,
+        least_tiled_bytes: 8 << 20,
         held,
         target,
         planner: Default::default(),

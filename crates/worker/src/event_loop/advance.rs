@@ -104,6 +104,7 @@ impl Worker {
         state.plan_if_due(
             self.heritage.as_ref(),
             self.trainers.rounds.misses.are_random(),
+            self.least_tiled_bytes,
             cache,
             &mut self.pool,
         );
@@ -119,6 +120,7 @@ impl Worker {
         state.plan_if_due(
             self.heritage.as_ref(),
             self.trainers.rounds.misses.are_random(),
+            self.least_tiled_bytes,
             cache,
             &mut self.pool,
         );

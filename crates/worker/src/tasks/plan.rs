@@ -15,7 +15,7 @@ use twox_hash::XxHash3_64;
 use super::{
     holders::{Deal, RefillPlan},
     keepers::{Holders, inherited, keepers},
-    tiles::{LEAST_TILED_BYTES, SHORT_SAMPLE_BYTES, Tiling},
+    tiles::{SHORT_SAMPLE_BYTES, Tiling},
 };
 use crate::{heritage::Heritage, sample_table::Positions, trainers::Repeats};
 
@@ -61,6 +61,7 @@ pub struct PlanTask {
     pub memory: Memory,
     pub disk: DiskLimit,
     pub is_disk_memory: bool,
+    pub least_tiled_bytes: u64,
     /// What the disk has, sorted, if the job has readers. It may change before the plan is made, which costs only fetches.
     pub held: Vec<RecordId>,
     /// See [`Deal::around`].
@@ -238,8 +239,11 @@ impl PlanTask {
         let useful_xors = if share.is_ok() { self.useful_xors() } else { None };
         let coming = coming.filter(|_| share.is_ok());
         let budget = self.budget();
-        let tiling =
-            share.as_ref().ok().zip(coming.as_ref()).and_then(|(it, coming)| self.tiling(it.stream, &coming.plan));
+        let tiling = share
+            .as_ref()
+            .ok()
+            .zip(coming.as_ref())
+            .and_then(|(it, coming)| self.tiling(it.stream, &coming.plan));
         let newcomers = self.newcomers(released.as_ref(), share.as_ref().ok(), tiling.is_some());
         let mut exchange =
             share.as_mut().ok().and_then(|share| self.exchange(share, &newcomers, released.as_ref()));
@@ -311,7 +315,7 @@ impl PlanTask {
         let pays = matches!(stream, Stream::Owners | Stream::Exchange)
             && matches!(spec.scheme, SchemeKind::Lookahead | SchemeKind::Uncoded)
             && mean_bytes <= SHORT_SAMPLE_BYTES
-            && mean_bytes * coming.samples.len() as u64 >= LEAST_TILED_BYTES
+            && mean_bytes * coming.samples.len() as u64 >= self.least_tiled_bytes
             && self.disk == DiskLimit::JobSpare
             && spec.spare >= 1.0;
         pays.then_some(if self.is_disk_memory { Tiling::IN_MEMORY } else { Tiling::ON_A_DISK })
@@ -576,7 +580,8 @@ impl PlanTask {
         }
         if matches!(stream, Stream::Owners | Stream::Exchange)
             && self.spec.grid.is_none()
-            && let Some(slice) = coming.filter(|it| it.samples.len() > MOST_CACHED_SAMPLES || self.tiling(*stream, it).is_some())
+            && let Some(slice) = coming
+                .filter(|it| it.samples.len() > MOST_CACHED_SAMPLES || self.tiling(*stream, it).is_some())
         {
             // The layout would work the same samples out again, and each later pass would have to sort them.
             return Ok(Share::of_slice(*stream, slice.ascending()));

@@ -10,8 +10,6 @@ use crate::sample_table::Positions;
 
 /// A longer sample is worth a read of its own.
 pub const SHORT_SAMPLE_BYTES: u64 = 8 << 10;
-/// The tiles of a smaller slice would be a few pages each.
-pub const LEAST_TILED_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Tiling {

@@ -1,8 +1,8 @@
-//! Between peers, a long slice of short samples is laid out by its next owners, so that each is served by few reads.
+//! Between peers, a slice of short samples is laid out in tiles, so that trainers and peers read it in long runs.
 
 use std::collections::BTreeMap;
 
-use reshuffle_plan::SchemeKind;
+use reshuffle_plan::{Departure, SchemeKind};
 
 use super::*;
 
@@ -10,31 +10,51 @@ const WORKERS: u32 = 4;
 const SIZE: usize = 200;
 
 #[test]
-fn a_plan_names_the_worker_that_has_each_sample_in_the_next_epoch() {
-    let members = Membership::numbered(WORKERS as usize).unwrap();
-    let of = |scheme| JobSpec::of_sizes(scheme, 1.0, SizeProfile::of(410_000, |_| SIZE as u64));
-    for spec in [of(SchemeKind::Uncoded), of(SchemeKind::Lookahead)] {
+fn a_tile_has_one_band_of_positions_and_the_samples_of_consecutive_callers() {
+    for (scheme, workers) in [(SchemeKind::Uncoded, 4), (SchemeKind::Lookahead, 31)] {
+        let members = Membership::numbered(workers).unwrap();
+        let spec = JobSpec::of_sizes(scheme, 1.0, SizeProfile::of(3000 * workers as u64, |_| 4000));
         let mut layout = reshuffle_plan::layout(&spec, &members);
-        let owned_by = |worker| layout.slice(1, worker).into_iter().map(move |it| (it, worker as u16));
-        let owners = BTreeMap::from_iter((0..WORKERS).flat_map(owned_by));
+        // We are the first member, so the last one is our first caller.
+        let mut turn_of = BTreeMap::new();
+        for owner in 0..workers {
+            turn_of.extend(
+                layout.slice(1, owner as u32).into_iter().map(|it| (it, (workers - owner) % workers)),
+            );
+        }
+        let column = |turn: usize| if workers == 4 { turn } else { turn.div_ceil(2) };
+        let slice = layout.slice(0, 0);
+        let tile = |(position, sample): (usize, &SampleId)| {
+            (*sample, Departure::tile_at(column(turn_of[sample]), position * 16 / slice.len()))
+        };
+        let expected = BTreeMap::from_iter(slice.iter().enumerate().map(tile));
         let share = plan_for(&spec, &members, (0.into(), Stream::Owners), Vec::new()).share.unwrap();
-        let expected = BTreeMap::from_iter(share.slice().map(|sample| (sample, owners[&sample])));
-        assert!(share.tiles.into_iter().eq(expected), "under {}", spec.scheme);
+        assert!(share.tiles.into_iter().eq(expected), "under {scheme}");
     }
 }
 
 #[test]
-fn samples_that_arrive_mixed_lie_side_by_side_with_those_of_their_next_owner() {
+fn long_samples_a_small_slice_and_a_small_spare_get_no_tiles() {
+    for (spare, samples, size) in [(1.0, 12_000, 9000), (1.0, 4000, 4000), (0.5, 12_000, 4000)] {
+        let spec = JobSpec::of_sizes(SchemeKind::Uncoded, spare, SizeProfile::of(samples, |_| size));
+        let members = Membership::numbered(WORKERS as usize).unwrap();
+        let share = plan_for(&spec, &members, (0.into(), Stream::Owners), Vec::new()).share.unwrap();
+        assert_eq!(share.tiles, []);
+    }
+}
+
+#[test]
+fn samples_that_arrive_mixed_lie_side_by_side_with_those_of_their_tile() {
     const SAMPLES: u64 = 4000;
-    let owner = |sample: u64| (sample % u64::from(WORKERS)) as u16;
+    let tile = |sample: u64| Departure::tile_at(sample as usize % 4, 0);
     let runs_with = |tiles| {
         let mut rig = Rig::wanting(Share { tiles, ..slice_of(SAMPLES) }, 2 * SAMPLES, SIZE);
         (0..SAMPLES).for_each(|sample| rig.accept(&[sample], 0));
         rig.settle();
         let mut samples = Vec::from_iter(0..SAMPLES);
         samples.sort_by_key(|&sample| rig.cache.store().offset_of(sample.into()).unwrap());
-        samples.chunk_by(|&a, &b| owner(a) == owner(b)).count()
+        samples.chunk_by(|&a, &b| tile(a) == tile(b)).count()
     };
     assert!(runs_with(Vec::new()) > 3000);
-    assert!(runs_with((0..SAMPLES).map(|sample| (SampleId(sample), owner(sample))).collect()) <= 32);
+    assert!(runs_with((0..SAMPLES).map(|sample| (SampleId(sample), tile(sample))).collect()) <= 32);
 }
