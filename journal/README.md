@@ -720,3 +720,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Naming a persistent straggler](naming-a-straggler.md)
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Refill from peers](refill-from-peers.md)
+- [The cold start, against WebDataset](the-cold-start.md)
+- [A slow disk among peers](a-slow-disk.md)
+- [Churn on a coded link](churn-on-a-coded-link.md)
+- [Waits as they happen](waits-as-they-happen.md)
+- [Direct writes](direct-writes.md)
+- [Lanes](lanes.md)
+- [Reading ahead for peers, and padded writes](reading-ahead-for-peers-and-padded-writes.md)

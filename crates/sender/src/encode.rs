@@ -143,10 +143,11 @@ impl Encoder {
     /// Gives it back if there is nothing to gain: the corpus is near, or the next block is a stripe of many.
     pub fn read_ahead(&self, mut batch: Batch, then: impl FnOnce(Batch) + Send + 'static) -> Option<Batch> {
         let _in_a_call = Arc::downgrade(&self.in_a_call);
-        if let Some(corpus) = batch.range.as_ref().map(|range| range.corpus.clone()) {
+        if let Some(range) = &batch.range {
+            let (line_up, piece, bytes) = (range.line_up.clone(), range.piece, range.bytes);
             let samples = Vec::from_iter(batch.items.iter().map(|item| item.samples[0]));
             let done = move |reads: RangeReads| then(Batch { ahead: reads.into(), ..batch });
-            corpus.read_in_ranges(&samples, Box::new(done));
+            line_up.recent_reads.read(&*line_up.corpus, piece, bytes, samples, Box::new(done));
             self.reads_made.fetch_add(1, Ordering::Relaxed);
             return None;
         }
