@@ -16,10 +16,6 @@ const GROWTH_BYTES: u64 = 16 << 10;
 const MIN_COHORT_RUNS_A_FILE: u64 = 1024;
 /// However many cohorts there are, together they get no more than this part of the file.
 const ALL_RUNS_DIVISOR: u64 = 32;
-/// A tile's run takes no hole for fewer records, while the file may grow instead.
-const LEAST_RECORDS_IN_A_RUN: u64 = 16;
-/// The file grows for the sake of tiles only until this part of it is free.
-const SCRAPS_DIVISOR: u64 = 4;
 /// A run ends in a scrap of up to one record. With longer records, that would outweigh what the allowance leaves over.
 const MAX_RECORD_BYTES_IN_A_RUN: u64 = 256;
 /// A few second records, with which a data file can be cut back until there is room for more.
@@ -38,8 +34,6 @@ pub(crate) struct Index {
     pub to_erase: Vec<Slot>,
     /// The length that the next write gives the file, so that a disk which fills up leaves it some working room.
     pub extend_to: Option<u64>,
-    /// Up to this length the file grows rather than scatter the records of tiles over short holes.
-    pub roomy_bytes: u64,
 }
 
 impl Index {
@@ -52,7 +46,6 @@ impl Index {
             for_moves: None,
             to_erase: Vec::new(),
             extend_to: None,
-            roomy_bytes: 0,
         }
     }
 
@@ -112,7 +105,7 @@ impl Index {
     /// disk that room would pass for a hole which no record can be written to.
     pub fn trim(&mut self, file_bytes: u64) {
         self.close_runs();
-        (self.extend_to, self.roomy_bytes) = (None, 0);
+        self.extend_to = None;
         self.space.trim(file_bytes - file_bytes % CELL_BYTES);
     }
 
@@ -129,7 +122,7 @@ impl Index {
         }
     }
 
-    /// Absent if the file should grow first.
+    /// Absent if neither the cohort's run nor any hole is big enough.
     fn take_from_run(&mut self, len: u64, cohort: Departure) -> Option<u64> {
         let runs_a_file = MIN_COHORT_RUNS_A_FILE.max(ALL_RUNS_DIVISOR * self.cohort_runs.len() as u64);
         let run = self.cohort_runs.entry(cohort).or_default();
@@ -137,41 +130,11 @@ impl Index {
             self.space.free(run.start, run.end - run.start);
             *run = 0..0;
             let records = ((self.space.end() / runs_a_file).min(GROWTH_BYTES) / len).max(1);
-            let (end, least_bytes) = (self.space.end(), len * records.min(LEAST_RECORDS_IN_A_RUN));
-            let is_roomy = cohort.tile > 0 && end + GROWTH_BYTES <= self.roomy_bytes;
-            if is_roomy && self.space.longest_hole() >= least_bytes {
-                *run = self.space.take_most(records * len)?;
-                run.start += len;
-                return Some(run.start - len);
-            }
-            if is_roomy && end - self.space.used() < end / SCRAPS_DIVISOR {
-                return None;
-            }
             // Records differ in length, so lesser holes go by best fit, or they would all end as scraps.
             let mut take = |len| self.space.take_whole(len).map(|offset| offset..offset + len);
             *run = take(records * len).or_else(|| take(len))?;
         }
         run.start += len;
         Some(run.start - len)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The length of a file of 1 MiB with a short hole after every seventh record, once a tile has taken 1,000 slots.
-    fn length_after_a_tile(roomy_bytes: u64) -> u64 {
-        let mut index = Index { roomy_bytes, ..Index::new(1 << 20) };
-        index.space.claim_each((0..1 << 20).step_by(512).map(|offset| (offset, 448)));
-        let tile = Departure { epochs: 1, part: 0, tile: Departure::tile_at(0, 0) };
-        (0..1000).for_each(|_| assert!(index.take(64, tile).is_some()));
-        index.space.end()
-    }
-
-    #[test]
-    fn the_file_grows_for_a_tile_only_as_far_as_it_may() {
-        let lengths = [0, 1 << 20 | GROWTH_BYTES, u64::MAX].map(length_after_a_tile);
-        assert_eq!(lengths, [0, 1, 4].map(|steps| (1 << 20) + steps * GROWTH_BYTES));
     }
 }

@@ -26,7 +26,6 @@
 
 mod blocking;
 mod claims;
-mod columns;
 mod data;
 mod disk;
 mod draft;

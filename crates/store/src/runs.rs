@@ -6,7 +6,6 @@ use std::ops::Range;
 use reshuffle_plan::{Cohort, Departure};
 
 use crate::{
-    columns::Columns,
     disk::DEVICE_BLOCK_BYTES,
     space::{Extents, Space},
 };
@@ -22,7 +21,6 @@ pub(crate) struct Runs {
     open: Vec<(Departure, Range<u64>)>,
     /// The place in `open` of the run that was used last.
     last_used: usize,
-    pub columns: Columns,
 }
 
 impl Runs {
@@ -59,7 +57,6 @@ impl Runs {
         while left > 0 {
             if run.is_empty() {
                 run = self.next_run(space, run.end, run_len, left);
-                self.columns.note_run(run.clone(), cohort.departure.column());
                 run_len = run_len.saturating_sub(run.end - run.start);
             }
             let piece = left.min(run.end - run.start);

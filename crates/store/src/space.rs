@@ -72,10 +72,6 @@ impl Space {
         self.len_by_offset.iter().map(|(&offset, &len)| (offset, len))
     }
 
-    pub fn longest_hole(&self) -> u64 {
-        self.by_len.last().map_or(0, |&(len, _)| len)
-    }
-
     /// Where the first hole from `offset` on begins.
     pub fn next_hole(&self, offset: u64) -> Option<u64> {
         self.len_by_offset.range(offset..).next().map(|(&offset, _)| offset)

@@ -247,11 +247,6 @@ impl Store {
         self.expected_samples = self.held.len() + more_samples;
     }
 
-    /// Up to this length the index may grow to keep the records of a tile together. A failed write takes that back.
-    pub fn let_index_grow_to(&mut self, bytes: u64) {
-        self.index.roomy_bytes = bytes;
-    }
-
     /// Places a sample, behind the last of its cohort where there is room, and adds it to the next write.
     /// Any earlier copy or draft of it is removed.
     pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {
@@ -427,22 +422,7 @@ impl Store {
     /// Leaves out the samples that are not written.
     pub fn begin_labelling(&self, samples: &[SampleId]) -> LabelTask {
         self.prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
-        let copies = samples.iter().filter_map(|&sample| self.written(sample.into())).collect();
-        LabelTask { copies, column: Vec::new() }
-    }
-
-    /// The tiles that were written since the last call are now those that peers come for.
-    pub fn note_release(&mut self) {
-        self.runs.columns.note_release();
-    }
-
-    /// Has the task also read ahead the next `bytes` of the column of tiles that its samples lie in, unless that column
-    /// has more than `longest_bytes`.
-    pub fn read_column_ahead(&mut self, task: &mut LabelTask, bytes: u64, longest_bytes: u64) {
-        let columns = &mut self.runs.columns;
-        if let Some(column) = task.copies.iter().find_map(|held| columns.at(held.extents.first()?.0)) {
-            task.column = columns.take_next(column, bytes, longest_bytes);
-        }
+        LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample.into())).collect() }
     }
 
     /// In the order in which the samples were added.

@@ -138,7 +138,7 @@ impl Worker {
             listed_by: None,
             was_turned_away: false,
             receiver: Receiver::new(),
-            server: PeerServer::new(memory),
+            server: PeerServer::new(),
             needs: NeedsReporter::default(),
             validation: ValidationSessions::new(name.clone(), &config.trainer_files),
             trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of, discards),

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use reshuffle_node::{LinkId, Memory, Outbox, Time, listener::Listener, machine::ms, pacer::Pacer};
+use reshuffle_node::{LinkId, Outbox, Time, listener::Listener, machine::ms, pacer::Pacer};
 use reshuffle_plan::{JobSpec, SampleId};
 use reshuffle_wire::{
     block::MAX_PAYLOAD_BYTES,
@@ -31,10 +31,6 @@ pub(super) const IDLE_CALLER_STAYS: Duration = ms(10_000);
 const LONGEST_GAP: Duration = ms(20);
 const AT_ITS_CAP_AFTER: Duration = ms(200);
 const IDLE_BUFFER_BYTES: usize = 24 << 20;
-/// A column of tiles is read ahead in steps, so that no one answer waits long for it.
-const COLUMN_BYTES_A_REQUEST: u64 = 16 << 20;
-/// A column is read ahead only if it fits in this part of the memory, since several may be in use at once.
-const COLUMN_MEMORY_DIVISOR: u64 = 8;
 
 pub struct PeerServer {
     /// Absent until a master has named this transport.
@@ -49,7 +45,6 @@ pub struct PeerServer {
     pacer_busy_since: Time,
     buffers: Pool,
     reputation: Reputation,
-    longest_column_bytes: u64,
 }
 
 struct Caller {
@@ -65,7 +60,7 @@ struct Caller {
 }
 
 impl PeerServer {
-    pub fn new(memory: Memory) -> Self {
+    pub fn new() -> Self {
         let (callers, pacer, buffers) = (BTreeMap::new(), Pacer::default(), Pool::keeping(IDLE_BUFFER_BYTES));
         Self {
             listener: None,
@@ -77,7 +72,6 @@ impl PeerServer {
             pacer_busy_since: Time::ZERO,
             buffers,
             reputation: Reputation::default(),
-            longest_column_bytes: memory.bytes / COLUMN_MEMORY_DIVISOR,
         }
     }
 
@@ -190,7 +184,7 @@ impl PeerServer {
         &mut self,
         now: Time,
         exchange: Option<ExchangeId>,
-        cache: &mut SampleCache,
+        cache: &SampleCache,
         vouchers: &mut Vouchers,
         pool: &mut dyn DiskPool,
         out: &mut Outbox,
@@ -230,7 +224,7 @@ impl PeerServer {
     fn begin_reads(
         &mut self,
         now: Time,
-        cache: &mut SampleCache,
+        cache: &SampleCache,
         vouchers: &mut Vouchers,
         pool: &mut dyn DiskPool,
     ) -> Option<Time> {
@@ -250,12 +244,7 @@ impl PeerServer {
                 self.pacer_busy_since = now;
             }
             self.pacer.charge(now, bytes);
-            let (mut labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
-            cache.policy.store.read_column_ahead(
-                &mut labels,
-                COLUMN_BYTES_A_REQUEST,
-                self.longest_column_bytes,
-            );
+            let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
             let vouchers = vouchers.of(&samples);
             pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
         }

@@ -28,12 +28,13 @@ pub(super) struct Stretches {
 }
 
 impl Stretches {
-    /// Stretches that are just long enough to keep a disk busy. None is longer than a band, since the cache has
-    /// already shown that it does not hold the slice.
+    /// Stretches that are just long enough to keep a disk busy. With short samples none is longer than a band, since
+    /// their tiles lie together only by bands.
     pub fn short(positions: usize, mean_bytes: u64, memory_bytes: u64, halvings: u32) -> Self {
         let most_bytes = memory_bytes / MEMORY_DIVISOR;
         let band_bytes = (mean_bytes + PAGE_BYTES).saturating_mul(positions.div_ceil(BANDS) as u64);
-        let stretch_bytes = STRETCH_BYTES.min(most_bytes).min(band_bytes) >> halvings.min(MOST_HALVINGS);
+        let longest_bytes = if mean_bytes <= SHORT_SAMPLE_BYTES { band_bytes } else { u64::MAX };
+        let stretch_bytes = STRETCH_BYTES.min(most_bytes).min(longest_bytes) >> halvings.min(MOST_HALVINGS);
         Self { positions, count: count(positions, mean_bytes + PAGE_BYTES, stretch_bytes), most_bytes }
     }
 

@@ -52,11 +52,6 @@ impl Departure {
         (1 + column * Self::BANDS + band) as u16
     }
 
-    /// It is 0 too for a sample that is in no tile.
-    pub fn column(self) -> usize {
-        usize::from(self.tile.saturating_sub(1)) / Self::BANDS
-    }
-
     /// For one that goes once it has been trained on.
     pub(super) fn after(holding: Holding) -> Self {
         Self::new(holding.due.map_or(u32::MAX, |due| due + 1), 0)

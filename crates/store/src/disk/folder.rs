@@ -294,15 +294,11 @@ impl Disk for FolderDisk {
         }
         let mut stretches = Vec::from_iter(stretches);
         stretches.sort_unstable();
-        stretches.dedup_by(|&mut (next, next_len), (offset, len)| {
-            let is_near = next <= *offset + *len + DEVICE_BLOCK_BYTES;
-            if is_near {
-                *len = (*len).max(next + next_len - *offset);
-            }
-            is_near
-        });
-        for (offset, len) in stretches {
-            hints::read_ahead(self.handle(file), offset..offset + len);
+        let groups =
+            stretches.chunk_by(|&(offset, len), &(next, _)| next <= offset + len + DEVICE_BLOCK_BYTES);
+        for group in groups {
+            let (last, len) = group[group.len() - 1];
+            hints::read_ahead(self.handle(file), group[0].0..last + len);
         }
     }
 

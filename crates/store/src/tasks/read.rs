@@ -46,8 +46,6 @@ const LONG_SAMPLE_BYTES: u64 = 256 << 10;
 #[derive(Debug)]
 pub struct LabelTask {
     pub(crate) copies: Vec<Held>,
-    /// Stretches of the data file with samples that will be asked for soon, as offset and length.
-    pub(crate) column: Vec<(u64, u64)>,
 }
 
 impl LabelTask {
@@ -55,8 +53,7 @@ impl LabelTask {
     pub fn read_ahead(&self, disk: &dyn Disk) {
         let short = || self.copies.iter().filter(|held| total_len(&held.extents) < LONG_SAMPLE_BYTES);
         disk.read_ahead(File::Index, &mut short().map(|held| (held.slot.offset(), held.slot.len())));
-        let samples = short().flat_map(|held| &held.extents);
-        disk.read_ahead(File::Data, &mut samples.chain(&self.column).copied());
+        disk.read_ahead(File::Data, &mut short().flat_map(|held| held.extents.iter().copied()));
     }
 
     /// Each label, with how to read its sample. Those that cannot be read are left out.

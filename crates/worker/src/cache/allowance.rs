@@ -43,15 +43,11 @@ pub enum Growth {
 
 /// By how much the index would pass its allowance, once it has grown so.
 pub fn index_excess_bytes(policy: &Policy, growth: Growth) -> u64 {
-    policy.store.index_bytes().saturating_sub(allowed_index_bytes(policy, growth))
-}
-
-/// The longest index that would still be within its allowance once it has grown so.
-pub fn allowed_index_bytes(policy: &Policy, growth: Growth) -> u64 {
     let samples = budget_samples(policy);
     let affordable = (policy.plan.spare_bytes() / GROWTH_DIVISOR / samples.max(1)).max(AFFORDABLE_GROWTH);
     let bytes_a_sample = allowed_bytes_a_sample(&policy.store) - affordable.min(growth as u64) as f64;
-    BYTES_AN_INDEX + (samples as f64 * bytes_a_sample) as u64
+    let allowed_bytes = BYTES_AN_INDEX + (samples as f64 * bytes_a_sample) as u64;
+    policy.store.index_bytes().saturating_sub(allowed_bytes)
 }
 
 /// What even the coming slice must leave of the budget, for the index to grow a little. Zero if the spare covers that.

@@ -16,7 +16,6 @@ use reshuffle_plan::{
 use reshuffle_store::Store;
 
 use self::erasure::Erasure;
-use super::allowance::{Growth, allowed_index_bytes};
 
 /// All that a new disk plan is made from, besides what the disk holds.
 pub struct DiskPlanInput<'a> {
@@ -150,7 +149,6 @@ impl Policy {
             self.plan.pin_slice_as_it_comes();
         }
         assert_eq!(self.plan.used_bytes(), self.store.used_bytes(), "the plan and the store disagree");
-        self.store.let_index_grow_to(allowed_index_bytes(self, Growth::OfAnEpoch));
         self.note_shortage();
         tracing::debug!(budget_bytes = self.plan.budget_bytes(), "a new disk plan");
     }

@@ -517,8 +517,8 @@ impl PlanTask {
             let is_orphan = |(_, owner): &(_, Option<&str>)| owner.is_some_and(|it| !members.contains(it));
             share.copies.extend(share.older_copies.iter().zip(owners).filter(is_orphan).map(|it| it.0));
         }
-        // The disk plan would find that they do not fit, but only after several passes over them.
-        if is_tiled && spec.spare < 2.0 {
+        // The last of them would make way one by one, and the tiles would then be written into scattered holes.
+        if is_tiled {
             return share.older_copies.clear();
         }
         let newer = FxHashSet::from_iter(share.copies.iter().chain(&share.owed));

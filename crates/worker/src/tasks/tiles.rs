@@ -2,7 +2,7 @@
 //!
 //! Trainers read the slice in the order of its positions, and peers come for their samples in a known rotation. A *tile*
 //! has the samples of one *band* of positions that go to one *column* of consecutive callers. So trainers can read a band
-//! ahead, and the server a column. See `journal/tiles.md`.
+//! ahead, and callers that come at the same time share their pages. See `journal/tiles.md`.
 
 use reshuffle_plan::{Departure, SampleId, WorkerIx};
 

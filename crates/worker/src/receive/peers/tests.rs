@@ -52,8 +52,7 @@ fn copy_despite(
 ) -> Vec<Answered> {
     let samples = OWNERS * each;
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(samples, |_| size as u64));
-    let mut owner = Rig::new(disk_with(0..samples, size), samples, size);
-    let mut server = PeerServer::new(reshuffle_node::Memory { bytes: u64::MAX });
+    let (owner, mut server) = (Rig::new(disk_with(0..samples, size), samples, size), PeerServer::new());
     server.configure(PeerSettings { bits_per_second: owner_cap }, &mut Outbox::default());
 
     let (mut taker, mut asked) =
@@ -119,7 +118,7 @@ fn copy_despite(
                 _ => {}
             }
         }
-        server.poll(now, Some(EXCHANGE), &mut owner.cache, &mut Default::default(), &mut tasks, &mut served);
+        server.poll(now, Some(EXCHANGE), &owner.cache, &mut Default::default(), &mut tasks, &mut served);
         for task in tasks {
             let Done::Serve(done) = task.run(&owner.disk) else { panic!("not the server's task") };
             server.finish(now, done, &mut served);
