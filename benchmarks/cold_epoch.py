@@ -5,9 +5,10 @@
 It measures the `reshuffle` on the PATH and the package that Python imports, so it runs against older releases
 too. $TMPDIR must be on a disk that nobody else uses, with room for three times the workers' slices.
 
-The first epochs are not read, and only bring the disks to their usual disorder. A timed epoch lasts from one
-release to the next: trainers read and verify their slices while workers copy the next ones, over TLS. At the end
-the trainers read one more slice on idle disks, which gives their own rate. CPU is that of workers and trainers.
+The first epochs are not read, and only bring the disks to their usual disorder. A timed epoch lasts from
+one release to the next: trainers read and verify their slices while workers copy the next ones, over TLS.
+At the end some trainers read one more slice on idle disks, which gives their own rate. CPU is that of
+workers and trainers.
 """
 
 import argparse

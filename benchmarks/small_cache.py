@@ -1,4 +1,4 @@
-"""A page cache of a given size for some files, with no privileges. The pages that came in first leave first."""
+"""A page cache of a given size for some files, with no privileges. The oldest pages leave first."""
 
 import ctypes
 import mmap

@@ -40,7 +40,7 @@ def test_a_band_lies_in_few_runs_after_many_epochs_with_discards(up, tmp_path, s
     part = cluster.epoch(8)["w0"]
     band = [corpus[key] for key in part.keys[: len(part) // BANDS] if key not in parts["w0"].keys]
     data = Path(cluster.nodes["w0"]["dir"], "reshuffle.data").read_bytes()
-    # Without tiles each sample lies by itself. A tile has only about 20 here, and those that stay leave holes.
+    # Without tiles each sample lies by itself. Tiles are short here, and samples that stay cut them.
     assert runs_of(band, data) < len(band) * 0.6
 
 
