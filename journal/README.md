@@ -727,3 +727,5 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Direct writes](direct-writes.md)
 - [Lanes](lanes.md)
 - [Reading ahead for peers, and padded writes](reading-ahead-for-peers-and-padded-writes.md)
+- [The bookkeeping of short samples](the-bookkeeping-of-short-samples.md)
+- [Tiles](tiles.md)
