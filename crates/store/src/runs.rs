@@ -19,6 +19,8 @@ const MIN_RUNS_A_FILE: u64 = 32;
 pub(crate) struct Runs {
     /// What is left of each, in order of departure. An empty one still says where the next would best begin.
     open: Vec<(Departure, Range<u64>)>,
+    /// The place in `open` of the run that was used last.
+    last_used: usize,
 }
 
 impl Runs {
@@ -27,7 +29,8 @@ impl Runs {
     }
 
     pub fn goes_on_at(&self, offset: u64) -> bool {
-        self.open.iter().any(|(_, run)| run.start == offset && !run.is_empty())
+        let mut likeliest_first = self.open.get(self.last_used).into_iter().chain(&self.open);
+        likeliest_first.any(|(_, run)| run.start == offset && !run.is_empty())
     }
 
     /// The rest of the page in which each run goes on, where the run has all of that. In ascending order.
@@ -47,6 +50,7 @@ impl Runs {
         if self.open.get(at).is_none_or(|(departure, _)| *departure != cohort.departure) {
             self.open.insert(at, (cohort.departure, 0..0));
         }
+        self.last_used = at;
         let (mut run, mut extents) = (std::mem::take(&mut self.open[at].1), Extents::new());
         let mut run_len = new_run_len(run.end - run.start, size, cohort, space.end()).unwrap_or(0);
         let mut left = size;

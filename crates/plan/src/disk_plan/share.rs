@@ -19,8 +19,8 @@ pub struct Share {
     /// Whether senders send the same packets whatever the worker lacks. Its arrivals then follow from what it holds.
     pub has_fixed_packets: bool,
     pub last_uses: Vec<LastUse>,
-    /// Who will come for samples of the slice, so that each worker's lie side by side. Only speed depends on it.
-    pub next_owners: Vec<(SampleId, u16)>,
+    /// The [tile](super::Departure::tile_at) of each sample of the slice, or empty. Only speed depends on it.
+    pub tiles: Vec<(SampleId, u16)>,
     /// For an exchange: its last slice. What the coming one lacks of that is kept for its next owners.
     /// A sample is listed once for each of those, in a row.
     pub owed: Vec<SampleId>,
@@ -52,7 +52,7 @@ impl Share {
         has_keepsakes: false,
         has_fixed_packets: false,
         last_uses: Vec::new(),
-        next_owners: Vec::new(),
+        tiles: Vec::new(),
         owed: Vec::new(),
         kept: Vec::new(),
         copies: Vec::new(),
@@ -98,14 +98,11 @@ impl Share {
         pinned: impl Iterator<Item = SampleId>,
         sizes: &SizeProfile,
     ) -> Vec<RecordId> {
-        let samples = [&self.owed, &self.kept, &self.copies, &self.older_copies, &self.validation]
-            .into_iter()
-            .flatten()
-            .copied()
-            .chain(pinned)
-            .map(RecordId::from);
         let mut is_needed = vec![false; held.len()];
         let mut mark = |mut needed: Vec<RecordId>| {
+            if needed.is_empty() {
+                return;
+            }
             needed.sort_unstable();
             let mut needed = needed.into_iter().peekable();
             for (&(record, _), is_needed) in held.iter().zip(&mut is_needed) {
@@ -113,8 +110,11 @@ impl Share {
                 *is_needed |= needed.peek() == Some(&record);
             }
         };
-        // One list at a time, to spare memory.
-        mark(samples.collect());
+        // One list at a time, which spares memory. Most are sorted already.
+        for samples in [&self.owed, &self.kept, &self.copies, &self.older_copies, &self.validation] {
+            mark(samples.iter().map(|&sample| sample.into()).collect());
+        }
+        mark(pinned.map(RecordId::from).collect());
         mark(self.holdings.iter().map(|holding| holding.record).collect());
         mark(self.arrivals.iter().flat_map(|it| it.uses.iter().chain(&it.wants)).copied().collect());
         let (mut is_needed, mean_bytes) = (is_needed.into_iter(), sizes.bytes() / sizes.samples().max(1));

@@ -302,6 +302,10 @@ impl Disk for FolderDisk {
         }
     }
 
+    fn is_memory(&self) -> bool {
+        self.is_on_tmpfs
+    }
+
     fn drop_cached(&self, file: File) {
         hints::drop_cached(self.handle(file), 0..self.len(file).unwrap_or(0));
     }
