@@ -485,6 +485,8 @@ impl EpochState {
             worker: self.name.clone(),
             memory: self.memory,
             disk: self.disk,
+            is_disk_memory: false,
+            least_tiled_bytes: u64::MAX,
             held: Vec::new(),
             earlier_deals: Vec::new(),
             reads_at_random: false,
@@ -504,6 +506,7 @@ impl EpochState {
         &mut self,
         heritage: Option<&Heritage>,
         reads_at_random: bool,
+        least_tiled_bytes: u64,
         cache: &SampleCache,
         pool: &mut dyn DiskPool,
     ) {
@@ -515,6 +518,8 @@ impl EpochState {
             worker: self.name.clone(),
             memory: self.memory,
             disk: self.disk,
+            is_disk_memory: cache.store().is_in_memory(),
+            least_tiled_bytes,
             held: if self.spec.grid.is_some() || heritage.is_some() {
                 cache.plan().held_for_the_layout()
             } else {

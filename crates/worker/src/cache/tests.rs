@@ -64,6 +64,8 @@ fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held:
         worker: "w0".into(),
         memory: Memory { bytes: u64::MAX },
         disk: DiskLimit::JobSpare,
+        is_disk_memory: false,
+        least_tiled_bytes: 8 << 20,
         held,
         target,
         planner: Default::default(),
