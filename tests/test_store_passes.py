@@ -14,6 +14,7 @@ import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until
 from counted_bucket import SHARD_OF, TOKENS, counted_bucket, random_rows, tar_of, write_shards
 from launches import finish, train
+from open_bugs import bug_shows
 from test_shares import small_disk  # noqa: F401
 
 HOSTS, ROW_BYTES = "abcd", 64 << 10
@@ -48,13 +49,18 @@ class Job:
         self.objects |= write_shards(folder, ending, megabytes)
         self.bytes = sum(map(len, self.objects.values()))
         self.slice_bytes, self.format = self.bytes / len(HOSTS), TOKENS if ending == "bin" else ()
-        flags = {flag[2:].replace("-", "_"): value for flag, value in zip(self.format[::2], self.format[1::2], strict=True)}
+        flags = {
+            flag[2:].replace("-", "_"): value
+            for flag, value in zip(self.format[::2], self.format[1::2], strict=True)
+        }
         with reshuffle.open(folder, **flags) as corpus:
             self.samples = dict(corpus.items())
 
     def manifest(self):
         flags = ["--manifest", self.site.folder / "manifest"]
-        subprocess.run(["reshuffle", "index", "s3://bucket", "--no-staging", *map(str, self.format), *flags], check=True)
+        subprocess.run(
+            ["reshuffle", "index", "s3://bucket", "--no-staging", *map(str, self.format), *flags], check=True
+        )
         self.store.clear()
         return flags
 
@@ -308,3 +314,11 @@ def test_an_object_that_changes_before_it_is_mirrored_is_named_and_waited_for(jo
     assert job.store.bytes <= 1.1 * job.bytes
     job.objects["0.tar"] = tar_of(random_rows(98, MEGABYTES[0], ROW_BYTES))
     job.train(1)
+
+
+def test_one_file_that_only_all_disks_together_can_hold_is_read_once(job):
+    job.use_shards("tar", [64])
+    job.launch("--senders", 4, *PEERS)
+    job.train(0)
+    with bug_shows():
+        job.assert_read_once()
