@@ -418,9 +418,9 @@ impl Launch {
                 return Ok(Readiness::Awaits(awaited));
             }
             let is_only_in_etcd = is_unknown && known.jobs.len() > stored.jobs.len();
+            let must_index_alone = is_only_in_etcd && self.args.manifest.is_none() && !self.args.new_job;
             ensure!(
-                !(is_only_in_etcd && self.args.manifest.is_none() && !self.args.new_job)
-                    || !self.settings().has_an_automatic_sender(&roles),
+                !(must_index_alone && self.settings().has_an_automatic_sender(&roles)),
                 "the job resumes with no --manifest, so this machine would have to index all of the corpus"
             );
             check_settings(&request, &known.jobs)?;
