@@ -4,7 +4,9 @@
 
 use std::collections::VecDeque;
 
-use reshuffle_plan::{Arrival, Budget, DiskPlan, Needs, RecordId, SEGMENTS, SampleId, Share, Stream};
+use reshuffle_plan::{
+    Arrival, Budget, DiskPlan, LEAST_TILED_BYTES, Needs, RecordId, SEGMENTS, SampleId, Share, Stream,
+};
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
 use crate::{exchange::Exchanging, figures::DiskTooSmall, job::Job};
@@ -15,6 +17,8 @@ pub(crate) struct Disk {
     /// Sorted.
     slice: Vec<SampleId>,
     slice_bytes: u64,
+    /// The slice of the epoch before. Sorted.
+    earlier_slice: Vec<SampleId>,
 }
 
 /// What one epoch did to one disk.
@@ -48,7 +52,7 @@ impl DiskEpoch {
 
 impl Disk {
     pub fn within(budget: Budget) -> Self {
-        Self { budget, held: Vec::new(), slice: Vec::new(), slice_bytes: 0 }
+        Self { budget, held: Vec::new(), slice: Vec::new(), slice_bytes: 0, earlier_slice: Vec::new() }
     }
 
     /// Takes the disk through one epoch's stream, and what it then fetches.
@@ -87,15 +91,30 @@ impl Disk {
             plan.take_spent();
             plan.held()
         };
-        *self = Self { held, slice, slice_bytes, ..*self };
+        let earlier_slice = std::mem::take(&mut self.slice);
+        *self = Self { held, slice, slice_bytes, earlier_slice, ..*self };
         Ok(epoch)
     }
 
     /// The worker's policy on the way to `share`, while trainers still read what is `pinned`.
     pub fn plan(&self, job: &Job, share: Share, pinned: &[SampleId]) -> DiskPlan {
-        let owed = if share.stream == Stream::Exchange { self.slice.clone() } else { Vec::new() };
+        let share = match share.stream {
+            Stream::Exchange => {
+                Share { owed: self.slice.clone(), older_copies: self.older_copies(job), ..share }
+            }
+            _ => Share { owed: Vec::new(), ..share },
+        };
         let (held, pinned) = (self.held.iter().map(|&it| (it, job.size(it))), pinned.iter().copied());
-        DiskPlan::new(Share { owed, ..share }, &job.spec.sizes, self.budget, held, pinned, self.slice_bytes)
+        DiskPlan::new(share, &job.spec.sizes, self.budget, held, pinned, self.slice_bytes)
+    }
+
+    /// What the worker keeps of the epoch before, for its peers' refills. A sample that returns is then not copied.
+    fn older_copies(&self, job: &Job) -> Vec<SampleId> {
+        let (spec, samples) = (&job.spec, self.slice.len());
+        if !spec.do_copies_pay(samples) || spec.do_tiles_pay(samples, job.disk.into(), LEAST_TILED_BYTES) {
+            return Vec::new();
+        }
+        self.earlier_slice.iter().copied().filter(|it| self.slice.binary_search(it).is_err()).collect()
     }
 
     /// The disk at the start of a stream, while trainers still read what is `pinned`.

@@ -25,6 +25,7 @@ mod scheme;
 mod search;
 mod seats;
 mod segments;
+mod short_samples;
 mod sizes;
 mod structured;
 mod threads;
@@ -51,6 +52,7 @@ pub use scheme::{
     Arrival, Group, Holding, LastUse, MAX_GROUP_SAMPLES, MAX_PAYLOAD_BYTES, Mask, Receiver, SEGMENTS, Scheme,
     Stream, chain,
 };
+pub use short_samples::{LEAST_TILED_BYTES, MOST_CACHED_SAMPLES, SHORT_SAMPLE_BYTES};
 pub use sizes::{SizeProfile, SizeProfileBuilder};
 pub use threads::{beside, sort_long_by_key};
 pub use validation::{VALIDATION_IDS_WITH_READERS, validation_part};

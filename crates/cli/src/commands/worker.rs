@@ -122,7 +122,7 @@ pub fn run(args: WorkerSettings) -> Result<()> {
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),
         trust_hashes_for: args.flags.trust_hashes_for(),
-        least_tiled_bytes: 8 << 20,
+        least_tiled_bytes: reshuffle_plan::LEAST_TILED_BYTES,
         trainer_files: TrainerFiles {
             data: data_file,
             lease: lease_file,

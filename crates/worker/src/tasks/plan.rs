@@ -4,8 +4,8 @@ use std::{iter::repeat_n, sync::Arc};
 
 use reshuffle_node::Memory;
 use reshuffle_plan::{
-    Budget, DiskLimit, Itinerary, JobSpec, Layout, Leg, Membership, Portion, RecordId, Rest, Route, SampleId,
-    SchemeKind, Share, Stream, WorkerIx,
+    Budget, DiskLimit, Itinerary, JobSpec, Layout, Leg, MOST_CACHED_SAMPLES, Membership, Portion, RecordId,
+    Rest, Route, SampleId, Share, Stream, WorkerIx,
     grid::{Dealing, DroppedCells, Grid, StepTable},
 };
 use reshuffle_wire::{control::Release, local::RestHeader, peer::ExchangeId};
@@ -15,12 +15,9 @@ use twox_hash::XxHash3_64;
 use super::{
     holders::{Deal, RefillPlan},
     keepers::{Holders, inherited, keepers},
-    tiles::{SHORT_SAMPLE_BYTES, Tiling},
+    tiles::Tiling,
 };
 use crate::{heritage::Heritage, sample_table::Positions, trainers::Repeats};
-
-/// The tables of a longer slice do not stay in a core's cache.
-const MOST_CACHED_SAMPLES: usize = 100_000;
 
 /// All that a plan depends on. A new master that sets the same target again disturbs nothing.
 #[derive(Clone, Debug, PartialEq)]
@@ -309,15 +306,10 @@ impl PlanTask {
         newcomers
     }
 
-    /// Absent unless tiles pay. They need room that comes free in runs, and so a spare of a whole slice.
+    /// Absent unless tiles pay.
     fn tiling(&self, stream: Stream, coming: &SlicePlan) -> Option<Tiling> {
-        let (spec, mean_bytes) = (&self.spec, self.spec.sizes.bytes() / self.spec.sizes.samples());
         let pays = matches!(stream, Stream::Owners | Stream::Exchange)
-            && matches!(spec.scheme, SchemeKind::Lookahead | SchemeKind::Uncoded)
-            && mean_bytes <= SHORT_SAMPLE_BYTES
-            && mean_bytes * coming.samples.len() as u64 >= self.least_tiled_bytes
-            && self.disk == DiskLimit::JobSpare
-            && spec.spare >= 1.0;
+            && self.spec.do_tiles_pay(coming.samples.len(), self.disk, self.least_tiled_bytes);
         pays.then_some(if self.is_disk_memory { Tiling::IN_MEMORY } else { Tiling::ON_A_DISK })
     }
 
@@ -484,15 +476,10 @@ impl PlanTask {
     }
 
     /// Has the disk keep our slices of these deals while it has room, so that peers can refill from them.
-    ///
-    /// That takes time and memory for each sample, which a long slice of short samples is not worth.
     fn keep_copies(&mut self, share: &mut Share, deals: &[Deal], is_tiled: bool) {
         let (spec, Target { members, goal, .. }) = (&self.spec, &self.target);
-        let mean_bytes = spec.sizes.bytes() / spec.sizes.samples();
         let memory_bytes = spec.worker_memory_bytes(members.count(), Stream::Exchange) / 2 * 3;
-        let pays = spec.has_plain_epochs()
-            && (share.owed.len() <= MOST_CACHED_SAMPLES || mean_bytes > SHORT_SAMPLE_BYTES)
-            && self.memory.admit(memory_bytes).is_ok();
+        let pays = spec.do_copies_pay(share.owed.len()) && self.memory.admit(memory_bytes).is_ok();
         let Some((origin, others)) = deals.split_first().filter(|_| pays) else { return };
         let is_the_goal = |deal: &Deal| {
             deal.members == *members && goal.as_ref().is_some_and(|(it, _)| *it == deal.epoch.into())

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes};
 use reshuffle_node::LinkId;
-use reshuffle_plan::SampleId;
+use reshuffle_plan::{SHORT_SAMPLE_BYTES, SampleId};
 use reshuffle_store::{
     Disk,
     tasks::{LabelTask, ReadTask},
@@ -10,8 +10,6 @@ use reshuffle_store::{
 use reshuffle_wire::{block::Header, message, peer::FromPeer, pool::Pool, voucher::Voucher};
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
-
-use super::tiles::SHORT_SAMPLE_BYTES;
 
 pub struct ServeTask {
     pub caller: LinkId,

@@ -8,9 +8,6 @@ use reshuffle_plan::{Departure, SampleId, WorkerIx};
 
 use crate::sample_table::Positions;
 
-/// A longer sample is worth a read of its own.
-pub const SHORT_SAMPLE_BYTES: u64 = 8 << 10;
-
 #[derive(Clone, Copy)]
 pub struct Tiling {
     bands: usize,
