@@ -54,7 +54,7 @@ def test_plan_holds_for_trainers_that_keep_their_slices_while_the_stream_runs_ah
     assert plan["link_bytes"] == pytest.approx(sum(epoch["link_bytes"] for epoch in later) / 4, rel=0.02)
 
 
-@pytest.mark.parametrize("flags", ["--sigma 1", "--spare 0.2 --scheme ring"])
+@pytest.mark.parametrize("flags", ["--sigma 1", "--spare 0.2 --scheme ring", "--readers 6"])
 def test_plan_foretells_the_bytes_between_peers(flags):
     job = f"--workers 6 --samples 12000 --sample-size 2KB --transport peers {flags}"
     plan = ask(f"plan {job} --epochs 4")

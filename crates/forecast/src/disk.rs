@@ -110,8 +110,7 @@ impl Disk {
 
     /// What the worker keeps of the epoch before, for its peers' refills. A sample that returns is then not copied.
     fn older_copies(&self, job: &Job) -> Vec<SampleId> {
-        let (spec, samples) = (&job.spec, self.slice.len());
-        if !spec.do_copies_pay(samples) || spec.do_tiles_pay(samples, job.disk.into(), LEAST_TILED_BYTES) {
+        if !keeps_older_copies(job, self.slice.len()) {
             return Vec::new();
         }
         self.earlier_slice.iter().copied().filter(|it| self.slice.binary_search(it).is_err()).collect()
@@ -130,6 +129,11 @@ impl Disk {
         arrivals.sort_by_key(|arrival| arrival.segment);
         Receiving { job, plan, needs, arrivals: arrivals.into(), stored_bytes: 0, peak_bytes, missed: 0 }
     }
+}
+
+/// Whether a worker with a slice of so many samples keeps its slice of the epoch before, if that fits.
+pub(crate) fn keeps_older_copies(job: &Job, samples: usize) -> bool {
+    job.spec.do_copies_pay(samples) && !job.spec.do_tiles_pay(samples, job.disk.into(), LEAST_TILED_BYTES)
 }
 
 fn offered(share: &Share) -> Vec<Arrival> {

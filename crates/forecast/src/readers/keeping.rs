@@ -7,7 +7,7 @@ use std::{cmp::Reverse, mem, ops::Range};
 
 use reshuffle_plan::{Epoch, SLACK_DIVISOR};
 
-use crate::job::Job;
+use crate::{disk::keeps_older_copies, job::Job};
 
 /// Earlier rounds are taken as one, which bounds the time for a source that is hardly read.
 const MOST_ROUNDS_BEFORE: u64 = 256;
@@ -42,7 +42,7 @@ pub(super) fn supplies(job: &Job, budget_bytes: f64, epochs: Range<Epoch>) -> Ve
                     read.missing * read.copies / read.distinct
                 };
                 supplies[*number].by_senders += sent;
-                supplies[*number].by_workers += (read.copies - sent) * (1.0 - 1.0 / workers);
+                supplies[*number].by_workers += (read.copies - sent) * copied_share(job, budget_bytes, epoch);
                 room_bytes -= read.copies * *bytes * (1.0 + 1.0 / SLACK_DIVISOR as f64);
             }
             for (.., bytes, on_disks) in &mut sources {
@@ -51,6 +51,23 @@ pub(super) fn supplies(job: &Job, budget_bytes: f64, epochs: Range<Epoch>) -> Ve
         }
     }
     all.split_off((epochs.start - first) as usize)
+}
+
+/// The share of a slice that its worker does not hold already. If each epoch is one pass, a disk has the last slice, as
+/// much of the one before as fits, and a third if it keeps that for refills.
+fn copied_share(job: &Job, budget_bytes: f64, epoch: Epoch) -> f64 {
+    let (spec, own_share) = (&job.spec, 1.0 / f64::from(job.members.count()));
+    let keeps_a_third = keeps_older_copies(job, (spec.epoch_samples() as f64 * own_share) as usize);
+    let earlier_slices = if spec.has_plain_epochs() { 1 + u64::from(keeps_a_third) } else { 0 };
+    let (mut lacked, mut room) = (1.0 - own_share, budget_bytes / spec.epoch_bytes().max(1) as f64 - 1.0);
+    for age in 0..earlier_slices.min(epoch.saturating_sub(1)) {
+        // What such a slice adds to the newer ones is the same share that is lacked so far.
+        let kept = (room / lacked.max(f64::EPSILON)).clamp(0.0, 1.0);
+        if age == 0 || kept >= 1.0 - 1.0 / SLACK_DIVISOR as f64 {
+            (room, lacked) = (room - kept * lacked, lacked * (1.0 - kept * own_share));
+        }
+    }
+    lacked
 }
 
 /// The samples that were last read in one round.
