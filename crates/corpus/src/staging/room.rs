@@ -6,8 +6,8 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
-    os::unix::fs::MetadataExt,
+    fs, mem,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     sync::{Mutex, OnceLock},
     time::{Duration, Instant},
@@ -277,5 +277,11 @@ fn is_mirror(path: &Path) -> bool {
 
 /// Of the file system that holds `file`.
 pub(super) fn free_bytes(file: &fs::File) -> Option<u64> {
-    fstatvfs(file).ok().map(|counts| counts.f_bavail.saturating_mul(counts.f_frsize))
+    // The call goes through the C library, where the tests' disk can answer in its place.
+    // SAFETY: the descriptor is open, and `statvfs` is plain numbers, for which zeros are valid.
+    let counts = unsafe {
+        let mut counts: libc::statvfs = mem::zeroed();
+        (libc::fstatvfs(file.as_raw_fd(), &mut counts) == 0).then_some(counts)?
+    };
+    Some(counts.f_bavail.saturating_mul(counts.f_frsize))
 }
