@@ -260,11 +260,13 @@ def test_keys_are_a_trainers_in_any_locale(folder):
     subprocess.run([sys.executable, "-c", script], env=environment, check=True, timeout=PATIENCE_S)
 
 
-def test_going_through_all_items_reads_each_file_once(monkeypatch):
+@pytest.mark.parametrize(("files", "most_repeats"), [(60, 0), (300, 300 // 32)])
+def test_going_through_all_items_reads_each_file_once(monkeypatch, files, most_repeats):
+    """Once 64 requests have shown what is usual, one in 32 may be made again for being late."""
     rng = random.Random(0)
     rows = {
-        f"{file}.jsonl": [b'{"a":"%s"}' % (b"x" * rng.randrange(300)) for _ in range(15)]
-        for file in range(300)
+        f"{file}.jsonl": [b'{"a":"%s"}' % (b"x" * rng.randrange(300)) for _ in range(4500 // files)]
+        for file in range(files)
     }
     samples = {f"{name}#{number}": row for name, own in rows.items() for number, row in enumerate(own)}
     with bucket(monkeypatch, {name: b"\n".join(own) for name, own in rows.items()}) as log:
@@ -272,7 +274,9 @@ def test_going_through_all_items_reads_each_file_once(monkeypatch):
             with reshuffle.open("s3://bucket", manifest) as data:
                 log.clear()
                 assert sorted(iter(data.items())) == sorted(samples.items())
-                assert sorted(key for method, key in log if method == "GET") == sorted(rows)
+                read = [key for method, key in log if method == "GET"]
+                assert set(read) == set(rows)
+                assert len(read) <= files + most_repeats
 
 
 def test_a_token_window_is_read_alone(folder):
