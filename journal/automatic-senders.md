@@ -80,6 +80,11 @@ With one machine's link to the store 20 times slower, the tester's launch took 6
 Each machine now tells the head its bytes from the store, and the time for which it had a read under way. After 10 s of reading, a sender is dropped if the first would read all shares sooner than it reads one, and is at least four times as fast.
 The dropped machine breaks off its reads and its answers, so the others go to the next holder at once. In `tests/test_slow_store.py` a share that would take 600 s costs the store at most that share again.
 
+A tester then found that a machine which withdraws kept the mirrors that it had finished. It never gets the manifest, so no drop erased them. It now deletes its copies, unless another process uses the folder.
+A machine that is killed while it indexes, and comes back with no sender, still keeps what it had made.
+
+Two other rules were considered.
+
 - **A deadline from the time that the first sender took** was rejected. One large file, or copies that are already there, make that time say nothing about a link.
 - **Taking over single files,** as the pass in file order does, would keep the slow sender. It was not built: the holder of a file would no longer follow from the deal, and every reader depends on that.
 

@@ -86,6 +86,9 @@ pub use source::{
     Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
     store_requests,
 };
-pub use staging::{Erasure, RoomKeeper, WorkerRoom, mirror_beside, room_for_copies, unstage_for_the_worker};
+pub use staging::{
+    Erasure, RoomKeeper, WorkerRoom, delete_unused_copies, mirror_beside, room_for_copies,
+    unstage_for_the_worker,
+};
 pub use synthetic::Synthetic;
 pub use view::{Lists, ViewDraft};

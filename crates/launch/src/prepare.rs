@@ -9,7 +9,9 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use reshuffle_corpus::{Manifest, Sharing, StoreRequest, abandon_store_reads, awaited_request, store_pace};
+use reshuffle_corpus::{
+    Manifest, Sharing, StoreRequest, abandon_store_reads, awaited_request, delete_unused_copies, store_pace,
+};
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{
@@ -89,16 +91,25 @@ pub fn warn_of_withdrawal(cause: &str) {
     logging::warning(&format!("the launch goes on without this machine's automatic sender: {cause}"));
 }
 
-/// Leaves the share of an automatic sender that the launch does without to the others, and reads no more of it.
-fn stop_indexing(found: &mut Findings, meeting: &mut Meeting) {
-    if let Some(server) = meeting.share.take() {
+impl Launch {
+    /// Leaves the share of an automatic sender that the launch does without to the others, and reads no more of it. The copies
+    /// made so far are deleted, since a machine with no manifest could not erase dropped samples in them.
+    fn stop_indexing(&self, found: &mut Findings, meeting: &mut Meeting) {
+        let Some(server) = meeting.share.take() else { return };
         server.withdraw();
         abandon_store_reads();
-        (found.indexing, found.indexed) = (None, None);
+        found.indexed = None;
+        let (folders, indexing) = (self.staging_folders(), found.indexing.take());
+        let delete = move || {
+            delete_unused_copies(&folders);
+            if let Some(indexing) = indexing {
+                _ = indexing.join();
+                delete_unused_copies(&folders);
+            }
+        };
+        Signals::kept_from_threads(|| thread::spawn(delete));
     }
-}
 
-impl Launch {
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
     /// Also returns a manifest that has yet to be [kept](Self::keep). Returns nothing to a spare that was not needed.
     pub(super) fn await_start(
@@ -117,7 +128,7 @@ impl Launch {
             warn_of_withdrawal(
                 "it has not indexed the same corpus as the master's machine in time, or the staged shares have proved too large",
             );
-            stop_indexing(&mut found, meeting);
+            self.stop_indexing(&mut found, meeting);
         }
         self.folder.check_is_ours_alone()?;
         let clearing = self.folder.clearing_for(&self.args.request(), &start)?;
@@ -328,7 +339,7 @@ impl Launch {
         let is_automatic = self.settings().has_an_automatic_sender(&preparation.roles);
         found.is_an_automatic_sender |= is_automatic;
         if found.is_an_automatic_sender && !preparation.roles.reads_the_corpus() {
-            stop_indexing(found, meeting);
+            self.stop_indexing(found, meeting);
         }
         if preparation.lacks_room && !std::mem::replace(&mut found.lacks_room, true) {
             warn_of_withdrawal(
@@ -339,7 +350,7 @@ impl Launch {
             Err(error) if is_automatic => {
                 warn_of_withdrawal(&format!("{error:#}"));
                 if !preparation.roles.has(NodeKind::Master) {
-                    stop_indexing(found, meeting);
+                    self.stop_indexing(found, meeting);
                 }
                 (meeting.share, found.indexed, found.is_an_automatic_sender) = (None, None, false);
                 Ok(Readiness::Reached(Stage::Withdrawn))

@@ -124,6 +124,11 @@ impl StagingFolder {
         }
     }
 
+    /// Waits for whoever is staging here. Unlike [`Self::lock`], it does not note the folder as in use.
+    pub(super) fn await_writers(&self) -> io::Result<Lock> {
+        ProgressMeter::new(&|_| ()).lock(&self.lock_path())
+    }
+
     fn lock_path(&self) -> PathBuf {
         self.path.join("lock")
     }

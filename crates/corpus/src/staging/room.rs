@@ -126,6 +126,24 @@ pub fn unstage_for_the_worker(folders: &[PathBuf]) -> u64 {
     staged_copies(folders).take_while(is_in_the_way).map(delete).sum()
 }
 
+/// Deletes all staged copies and mirrors in these folders, which this process has given up, once it writes no more there. A
+/// folder that another process uses is left to that one.
+pub fn delete_unused_copies(folders: &[PathBuf]) {
+    for folder in folders.iter().filter(|it| is_ours(it)) {
+        IN_USE.lock().unwrap().remove(folder);
+        if !fs::File::open(folder).is_ok_and(|it| it.try_lock().is_ok()) {
+            continue;
+        }
+        let _writers_have_ended = StagingFolder::new(folder).await_writers();
+        for path in entries(folder) {
+            let is_staged = path.extension().is_some_and(|it| it == COPY_EXTENSION);
+            if is_staged || is_mirror(&path) || is_unfinished(&path) || contents::subjects(&path).is_some() {
+                _ = fs::remove_file(path);
+            }
+        }
+    }
+}
+
 fn staged_copies(folders: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
     let files = folders.iter().filter(|it| is_ours(it)).flat_map(|it| entries(it));
     files.filter(|path| path.extension().is_some_and(|it| it == COPY_EXTENSION))
