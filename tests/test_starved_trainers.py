@@ -26,7 +26,7 @@ def test_a_wait_in_the_only_epoch_shows_while_it_lasts_and_after_the_job(up, tmp
         try:
             wait_until(lambda: metric(address, "read_wait_seconds_total") > 2, "the wait is counted")
             assert metric(address, 'worker_read_wait_seconds{worker="w0"}') > 2
-            assert shown_read_wait_s(cluster) > 2
+            assert shown_read_wait_s(cluster) >= 2  # the text is rounded
         finally:
             cluster.signal("s0", signal.SIGCONT)
         assert len(read.result()) == len(part)
@@ -69,3 +69,16 @@ def test_each_machines_place_and_rate_are_shown(up):
     assert 0 < metric(address, 'worker_samples_per_second{worker="w0"}') <= 30
     cluster.epoch(1)
     wait_until(lambda: cluster.worker_status("w0")["reading"] is None, "the new epoch begins at its start")
+
+
+def test_a_machine_that_has_read_its_slice_is_shown_at_the_end(up):
+    cluster = up(2)
+    for part, positions in zip(cluster.epoch(0).values(), [slice(None), slice(None, -2)], strict=True):
+        count = len(part[positions])
+
+        def place(part=part):
+            return (cluster.worker_status(part.worker)["reading"] or {"position": 0})["position"]
+
+        wait_until(
+            lambda part=part, count=count: place() >= 2 * count - len(part), "the last reads are known"
+        )

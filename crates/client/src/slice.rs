@@ -85,7 +85,7 @@ impl Slice {
             socket: socket.into(),
             edition: Edition::of(&header),
             hints: Hints::new(&header, &lists),
-            pace: Pace::new(),
+            pace: Pace::new(header.count as usize),
             header,
             lists,
             files: OpenFiles::default(),
@@ -237,10 +237,10 @@ impl Slice {
         originals
     }
 
-    /// Tells the worker how far and how fast this process reads, about once a second.
+    /// Tells the worker how far and how fast this process reads, when [`Pace`] says so.
     pub(crate) fn count_reads(&self, last_position: Option<usize>, samples: usize) {
         if let Some(position) = last_position.filter(|_| !self.header.is_validation())
-            && let Some((samples, over)) = self.pace.add(samples as u32)
+            && let Some((samples, over)) = self.pace.add(samples as u32, self.len() - position - 1)
         {
             let (position, slice_samples) = (position as u32 + 1, self.len() as u32);
             let reads = Reads { lease: self.lease(), samples, over, position, slice_samples };
