@@ -47,6 +47,8 @@ const SAMPLES_FOR_THE_MEAN: usize = 256;
 const PIECES_AT_ONCE: usize = 64;
 /// A hint of one page costs more processor time than a fast disk needs to read it.
 const MOST_THREADS: usize = 4;
+/// A hint waits while the device's queue is full, so only so many of the last pieces can still be on their way.
+const MOST_PIECES_IN_FLIGHT: usize = 1024;
 const CLAIM_EVERY: Duration = Duration::from_millis(2);
 /// The process that has the claim may be suspended.
 const CLAIM_WITHIN: Duration = Duration::from_secs(2);
@@ -233,23 +235,26 @@ impl Hints {
         self.hint(&stretches::pieces(self.extents(positions), most_bytes), is_wanted).map(|()| true)
     }
 
-    /// Returns once the last piece has been read. Absent if the pieces ceased to be wanted.
+    /// Returns once the pieces have been read. Absent if the pieces ceased to be wanted.
     fn hint(&self, pieces: &[Range<u64>], is_wanted: impl Sync + Fn() -> bool) -> Option<()> {
         let (groups, taken) = (Vec::from_iter(pieces.chunks(PIECES_AT_ONCE)), AtomicUsize::new(0));
         let work = || {
-            let mut last = None;
             while let Some(group) = groups.get(taken.fetch_add(1, Relaxed)) {
                 is_wanted().then_some(())?;
                 self.with_data(|data| group.iter().for_each(|piece| page_cache::hint(data, piece)))?;
-                last = group.last();
             }
-            self.with_data(|data| _ = last.map(|piece| data.read_at(&mut [0], piece.end - 1)))
+            Some(())
         };
         thread::scope(|scope| {
             for _ in 1..groups.len().min(MOST_THREADS) {
                 _ = thread::Builder::new().name("reshuffle-hint".into()).spawn_scoped(scope, work);
             }
             work()
+        })?;
+        // The disk answers in any order, and a page that is still on its way would later count as lost.
+        let in_flight = &pieces[pieces.len().saturating_sub(MOST_PIECES_IN_FLIGHT)..];
+        in_flight.chunks(PIECES_AT_ONCE).try_for_each(|group| {
+            self.with_data(|data| group.iter().for_each(|piece| _ = data.read_at(&mut [0], piece.end - 1)))
         })
     }
 
