@@ -15,6 +15,11 @@ GATHERED_DIVISOR = 128
 MOST_AT_ONCE = 16_384
 
 
+def may_gather(read_to: int, length: int, has_rounds: bool) -> bool:
+    """Discards may wait while more are sure to follow, so that none is left unsent at the epoch's end."""
+    return 8 * read_to < 7 * length and not has_rounds
+
+
 class Discards:
     """Gathers one process's discards into messages. Losing a few costs only their room."""
 

@@ -18,6 +18,7 @@ from typing import Any
 from reshuffle import Error, Progress, StateMismatch, Unreadable
 from reshuffle._changes import check_order, order_of
 from reshuffle.torch._dataset import Dataset
+from reshuffle.torch._discards import Discards
 from reshuffle.torch._layout import Meaning, saved_layout
 from reshuffle.torch._peeks import Request
 from reshuffle.torch._stream.board import Board, Wait
@@ -300,8 +301,9 @@ class Epochs:
             check_order(part, *start.epoch_steps.setdefault(epoch, (table.steps.stop, order_of(part))))
         self.members = part.members
         turns = slice(ranks.local_rank, None, ranks.local_ranks)
+        discards = Discards() if dataset._discards else None
         share = Share(
-            part, turns, first, rest, discards=dataset._discards is not None, threads=dataset._threads
+            part, turns, first, rest, discards, threads=dataset._threads, has_rounds=dataset._has_rounds
         )
         if share.cells and start.fingerprints:
             self._cells[epoch] = share.cells

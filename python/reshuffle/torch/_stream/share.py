@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from reshuffle import SampleDropped, Slice, Unreadable
-from reshuffle.torch._discards import Discards
+from reshuffle.torch._discards import Discards, may_gather
 from reshuffle.torch._stream.coming import Coming, Sample
 from reshuffle.torch._stream.elastic import Cells, fingerprint, unpacked
 from reshuffle.torch._stream.state import Rest
@@ -66,7 +66,15 @@ class Share:
     """Every `local_ranks`-th sample of a slice. One thread may read it while another sets it aside."""
 
     def __init__(
-        self, part: Slice, turns: slice, first_needed: int, rest: Rest, *, discards: bool, threads: int
+        self,
+        part: Slice,
+        turns: slice,
+        first_needed: int,
+        rest: Rest,
+        discards: Discards | None,
+        *,
+        threads: int,
+        has_rounds: bool,
     ) -> None:
         self.epoch, self.threads = part.epoch, threads
         self.cells = Cells(part._table, part._table.cells[turns]) if part._table else None
@@ -77,7 +85,7 @@ class Share:
         self._spill: _Spill | None = None
         self._places = self.cells.cells if self.cells else range(len(part))[turns]
         self._first_unread = first_needed
-        self._discards = Discards() if discards else None
+        self._discards, self._has_rounds = discards, has_rounds
         self._lock = threading.Lock()
         recognised = self._recognise(part, rest) if rest.done or rest.used_tokens else []
         if self._discards:
@@ -137,7 +145,8 @@ class Share:
         if read:
             self._first_unread = max(self._first_unread, last + 1)
             if self._discards:
-                self._discards.add(part, read)
+                may_wait = may_gather(last + 1, len(self._places), self._has_rounds)
+                self._discards.add(part, read, size if may_wait else None)
         return chunk
 
     def _spilled_chunk(self, coming: Coming) -> list[Sample | int]:

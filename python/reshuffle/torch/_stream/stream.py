@@ -251,6 +251,7 @@ class Stream:
             members if is_named else None,
             self._epoch_steps,
         )
+        dataset._has_rounds = self._job.rounds > 1
         self._epochs = Epochs(dataset, start, board, self._spill_dir, skips=self._skips)
         return self._epochs
 
