@@ -23,7 +23,7 @@ ifneq ($(wildcard $(TOOLS)/bin/python),)
 export PYO3_PYTHON := $(TOOLS)/bin/python
 endif
 
-.PHONY: bench-cold-start bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow test-bugs root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu test-nccl test-schedulers develop format wheel
+.PHONY: bench-cold-start bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow test-bugs root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu read-rates test-nccl test-schedulers develop format wheel
 
 SIDE_BY_SIDE := $(shell [ "$$(nproc)" -lt 16 ] || echo --jobs 3 --output-sync=target --keep-going)
 
@@ -163,6 +163,10 @@ bench-cold-start: compare-tools
 # A loader process's CPU for a sample, against LitData's.
 loader-cpu: compare-tools
 	PATH="$(TARGET)/release:$$PATH" $(COMPARE_VENV)/bin/python -m benchmarks.compare.loader_cpu $(ARGS)
+
+# One trainer's samples a second against other loaders', from a warm page cache and a cold one.
+read-rates: compare-tools
+	PATH="$(TARGET)/release:$$PATH" $(COMPARE_VENV)/bin/python -m benchmarks.compare.read_rates $(ARGS)
 
 compare-tools: $(TOOLS_READY)
 	cargo build --release -p reshuffle -p reshuffle-python
