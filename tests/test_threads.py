@@ -9,7 +9,7 @@ import random
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, islice, pairwise
 from pathlib import Path
 
 import pytest
@@ -35,6 +35,21 @@ def dataset_at(cluster, epoch=0, **options):
 
 def batches(dataset, **options):
     return iter(DataLoader(dataset, **{"batch_size": 16, "collate_fn": list} | options))
+
+
+def pairs_in(buffers):
+    return [
+        (key, bytes(data[start:end].numpy()))
+        for data, offsets, keys in buffers
+        for key, (start, end) in zip(keys, pairwise(offsets.tolist()), strict=True)
+    ]
+
+
+def batches_from_buffers(dataset, **options):
+    return (pairs_in([it]) for it in batches(dataset, collate_fn=collate_buffer, **options))
+
+
+either_way = pytest.mark.parametrize("batches", [batches, batches_from_buffers])
 
 
 def planned(dataset, corpus):
@@ -112,7 +127,8 @@ def test_any_way_of_reading_gives_what_it_gives_without_threads(up, tmp_path, se
         assert read(threads) == read(0) != [], (options, way, size)
 
 
-def test_damaged_samples_are_repaired(up, corpus):
+@either_way
+def test_damaged_samples_are_repaired(up, corpus, batches):
     dataset = dataset_at(cluster := up(1))
     with data_file(cluster, "w0").open("r+b") as file:
         contents = file.read()
@@ -121,7 +137,8 @@ def test_damaged_samples_are_repaired(up, corpus):
     assert list(chain(*batches(dataset))) == planned(dataset, corpus)
 
 
-def test_compressed_rows_come_whole(up, tmp_path):
+@either_way
+def test_compressed_rows_come_whole(up, tmp_path, batches):
     (folder := tmp_path / "rows").mkdir()
     lines = [json.dumps({"text": f"row {row} " * (20 + row % 97)}) + "\n" for row in range(900)]
     (folder / "rows.jsonl").write_text("".join(lines))
@@ -129,7 +146,8 @@ def test_compressed_rows_come_whole(up, tmp_path):
     assert list(chain(*batches(dataset))) == list(zip(dataset.part.keys, dataset.part, strict=True))
 
 
-def test_an_early_start_and_rounds_on_a_small_disk_give_every_sample(up, corpus):
+@either_way
+def test_an_early_start_and_rounds_on_a_small_disk_give_every_sample(up, corpus, batches):
     for flags in [["--rate", "16Mbit"], ["--readers", 2, "--rounds", 16, "--spare", 0]]:
         dataset = dataset_at(up(1, *flags), early_start=True)
         assert list(chain(*batches(dataset, batch_size=100))) == planned(dataset, corpus)
@@ -137,7 +155,8 @@ def test_an_early_start_and_rounds_on_a_small_disk_give_every_sample(up, corpus)
         assert list(chain(*batches(dataset, batch_size=100))) == planned(dataset, corpus)
 
 
-def test_a_worker_may_lose_its_disk_in_mid_epoch(up, tmp_path):
+@either_way
+def test_a_worker_may_lose_its_disk_in_mid_epoch(up, tmp_path, batches):
     corpus = write_corpus(tmp_path / "large", 200, 100_000)
     dataset = dataset_at(cluster := up(1, corpus=tmp_path / "large"), threads=1)
     first = next(loader := batches(dataset))

@@ -34,6 +34,11 @@ impl<'a> ReadySample<'a> {
         self.size
     }
 
+    /// Whether the list says that the sample has the same length after decompression, as an uncompressed one does.
+    pub fn is_plain(&self) -> bool {
+        self.entry.original_size == Some(self.size as u64)
+    }
+
     pub(crate) fn hash(&self) -> &[u8; 32] {
         self.entry.hash
     }

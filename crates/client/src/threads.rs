@@ -74,12 +74,16 @@ impl<B: Buffer> ReadThreads<B> {
         self.samples_ahead = samples_ahead;
     }
 
+    /// Whether another run may begin.
+    pub fn has_room(&self) -> bool {
+        let most_runs = RUNS_FOR_EACH_THREAD * (self.threads + 1);
+        self.begun_bytes < MOST_BYTES_AHEAD
+            && (self.runs.len() < most_runs || self.begun < self.samples_ahead)
+    }
+
     /// Gives the threads their next runs, up to the first sample that is not ready.
     pub fn begin_runs<E>(&mut self, mut allocate: impl FnMut(usize) -> Result<B, E>) -> Result<(), E> {
-        let most_runs = RUNS_FOR_EACH_THREAD * (self.threads + 1);
-        while self.begun_bytes < MOST_BYTES_AHEAD
-            && (self.runs.len() < most_runs || self.begun < self.samples_ahead)
-        {
+        while self.has_room() {
             let coming = self.expected.range(self.begun..).copied();
             let Some((_, size)) = coming.clone().next().and_then(|it| self.slice.peek(it)) else { break };
             let mut positions = Vec::from_iter(coming.take((RUN_BYTES / size.max(1) + 1).min(RUN_SAMPLES)));

@@ -3,6 +3,8 @@
 
 mod freed_memory;
 mod join;
+mod joiner;
+mod own_process;
 mod positions;
 mod row;
 mod threads;
@@ -40,8 +42,8 @@ const BATCH_BYTES: usize = 256 << 10;
 mod _native {
     #[pymodule_export]
     use super::{
-        Slice, Worker, checkpoint, join::join_into, pause_reads, resume_reads, row::unpack_row,
-        threads::Threads,
+        Slice, Worker, checkpoint, join::join_into, joiner::Joiner, pause_reads, resume_reads,
+        row::unpack_row, threads::Threads,
     };
 
     /// The workspace's, which the program and the wheel have too.

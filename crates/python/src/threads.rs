@@ -1,11 +1,11 @@
 //! The client's reading threads, which fill `bytes` objects without the GIL.
 
-use std::{process, sync::Mutex};
-
 use pyo3::prelude::*;
 use reshuffle_client::ReadThreads;
 
-use crate::{Item, Slice, item, positions::Positions, unfilled_bytes::UnfilledBytes};
+use crate::{
+    Item, Slice, item, own_process::OwnProcess, positions::Positions, unfilled_bytes::UnfilledBytes,
+};
 
 /// A call hands over further runs until it has so much, which is then still in the processor's cache.
 const ENOUGH_BYTES: usize = 1 << 20;
@@ -13,17 +13,15 @@ const ENOUGH_BYTES: usize = 1 << 20;
 #[pyclass(frozen, module = "reshuffle._native")]
 pub struct Threads {
     slice: Py<Slice>,
-    /// Absent only while this is being dropped.
-    threads: Option<Mutex<ReadThreads<UnfilledBytes>>>,
-    process: u32,
+    threads: OwnProcess<ReadThreads<UnfilledBytes>>,
 }
 
 #[pymethods]
 impl Threads {
     #[new]
     fn new(slice: Py<Slice>, count: usize) -> Self {
-        let threads = Some(Mutex::new(ReadThreads::new(slice.get().0.clone(), count)));
-        Self { slice, threads, process: process::id() }
+        let threads = OwnProcess::new(ReadThreads::new(slice.get().0.clone(), count));
+        Self { slice, threads }
     }
 
     /// Says which positions will be asked for next: from now on, or after those that are expected already.
@@ -35,7 +33,7 @@ impl Threads {
             threads.expect(&positions.0, samples_ahead);
             threads.begin_runs(|len| UnfilledBytes::new(py, len))
         };
-        self.with_threads(expect).unwrap_or(Ok(()))
+        self.threads.with(expect).unwrap_or(Ok(()))
     }
 
     /// As [`Slice::read_some`], which also reads whatever the threads have not.
@@ -48,6 +46,7 @@ impl Threads {
                 let taken = py.detach(|| threads.take(&slice.0, rest));
                 threads.begin_runs(|len| UnfilledBytes::new(py, len))?;
                 let is_last = taken.is_empty() || taken.len() == rest.len();
+                taken.iter().for_each(|(_, stored, _)| stored.prefetch());
                 for (sample, stored, original) in taken {
                     bytes += original.as_ref().map_or(sample.size(), Vec::len);
                     // SAFETY: each sample that is taken has filled its buffer.
@@ -58,27 +57,11 @@ impl Threads {
                 }
             }
         };
-        match self.with_threads(take).transpose()? {
+        match self.threads.with(take).transpose()? {
             Some(items) if !items.is_empty() => return Ok(items),
             Some(_) => positions.truncate(1),
             None => {}
         }
         slice.read_some(py, Positions(positions))
-    }
-}
-
-impl Threads {
-    /// Absent in a forked child, and while another of Python's threads is using them.
-    fn with_threads<T>(&self, act: impl FnOnce(&mut ReadThreads<UnfilledBytes>) -> T) -> Option<T> {
-        let threads = self.threads.as_ref().filter(|_| self.process == process::id())?;
-        threads.try_lock().ok().map(|mut threads| act(&mut threads))
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        if self.process != process::id() {
-            std::mem::forget(self.threads.take());
-        }
     }
 }

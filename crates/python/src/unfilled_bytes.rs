@@ -30,6 +30,15 @@ impl UnfilledBytes {
         Ok(Self { object: object.unbind(), contents, len })
     }
 
+    /// Begins to fetch the cache lines that the interpreter and `free` will write, which a reading thread wrote last.
+    pub fn prefetch(&self) {
+        #[cfg(target_arch = "x86_64")]
+        for line in [self.object.as_ptr().cast::<i8>(), self.contents.wrapping_add(self.len + 8).cast()] {
+            // SAFETY: a prefetch may name any address.
+            unsafe { std::arch::x86_64::_mm_prefetch(line, std::arch::x86_64::_MM_HINT_ET0) };
+        }
+    }
+
     /// # Safety
     ///
     /// All of [`Buffer::bytes`] must have been written.

@@ -13,7 +13,7 @@ from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from operator import itemgetter
-from typing import Any, TypeVar, get_args
+from typing import Any, TypeVar, cast, get_args
 
 import torch.distributed as dist
 from torch.utils.data import get_worker_info
@@ -36,10 +36,12 @@ from reshuffle.torch import _counts, _mending, _state, _survivors
 from reshuffle.torch._bad_samples import BadSamples, OnError, Seat
 from reshuffle.torch._base import WorkerDataset, waits_for_members
 from reshuffle.torch._batch_keys import Departures
+from reshuffle.torch._buffers import pins_buffers
 from reshuffle.torch._by_steps import BatchShare, FilledBatchShare, GlobalBatches, in_parts
 from reshuffle.torch._checks.reads import ReadChecks
 from reshuffle.torch._checks.shares import Peers
-from reshuffle.torch._discards import Discards
+from reshuffle.torch._checks.stack import Fetch
+from reshuffle.torch._discards import Discards, may_gather
 from reshuffle.torch._group import from_all_ranks
 from reshuffle.torch._layout import Layout, Meaning, has_drops_of
 from reshuffle.torch._peeks import Peeks, Request
@@ -113,8 +115,8 @@ class Dataset(WorkerDataset[T]):
         # on. Turn it on if the corpus is not known to be clean. See journal/bad-samples.md.
         on_error: OnError = "raise",
         max_errors: int = 100,
-        # Makes a loader with no processes up to four times as fast. Off, since it takes cores and two batches
-        # of memory, and gains little beside a slow transform. See journal/reading-on-threads.md.
+        # Makes a loader with no processes up to four times as fast. Off, since it takes cores and
+        # memory, and gains little beside a slow transform. See journal/reading-on-threads.md.
         threads: int = 0,
         discard: bool = True,
         # Going from 32 machines to 31 half-way, the rest of the epoch took 0.99 slices of the link, where a
@@ -674,17 +676,22 @@ class Dataset(WorkerDataset[T]):
         self._check_group()
         # Check this before whether there is an epoch, since a framework that divides may not have set one.
         fetch, cursor = self._checks.checked_fetch(indices), self._cursor.get()
-        view = self._view(cursor)
+        view, pins = self._view(cursor), self._pins_buffers(fetch, indices)
         indices, positions = view.locate(indices)
         self._last_read, length = cursor.place, len(view.remaining)
         self._checks.add_read(fetch, indices, cursor, length)
         # Transform each run before reading the next, which then reuses its memory. A whole batch's bytes
         # would go back to the kernel when freed, and faulting them in again costs more than reading them.
         items: list[T] = []
-        # Discards may wait while more are sure to follow, so that none is left unsent at the epoch's end.
-        may_gather = isinstance(indices, range) and 8 * indices.stop < 7 * length and not self._has_rounds
+        may_wait = isinstance(indices, range) and may_gather(indices.stop, length, self._has_rounds)
         done, dropped = 0, set()
         view.announce_fillers(positions)
+        if pins is not None and (joined := self._ahead_in(view).joined(indices, positions, pins)):
+            if self._discards:
+                size = joined.batch.data.numel() if may_wait else None
+                self._discards.add(view.part, view.positions.read_once(positions), size)
+            self._note_as_planned(cursor, indices)
+            return cast("list[T]", joined)
         threads = self._ahead_in(view).reader(indices, positions) if self._threads else None
         for pairs in view.part._read_in_runs(positions, threads):
             items += self._checked_items(pairs)
@@ -693,7 +700,7 @@ class Dataset(WorkerDataset[T]):
                 dropped.add(first)
             if self._discards:  # after each run, since with rounds a batch may be larger than the disk
                 read = view.positions.read_once(positions[first:done])
-                size = sum(map(len, map(itemgetter(1), pairs))) if may_gather else None
+                size = sum(map(len, map(itemgetter(1), pairs))) if may_wait else None
                 self._discards.add(view.part, read, size)
         is_bad = self._bad.any_among(items)
         if len(items) == len(indices) and not is_bad:
@@ -708,6 +715,13 @@ class Dataset(WorkerDataset[T]):
         if _mending.tell_batch(self, indices, seats, is_bad=is_bad):
             return _mending.items_in(seats)
         return self._note_departure(cursor, indices, seats)
+
+    def _pins_buffers(self, fetch: Fetch | None, indices: Sequence[int]) -> bool | None:
+        """None unless the samples go unchanged to `collate_buffer`, in the trainer's process."""
+        if self.transform is not None or fetch is None or get_worker_info():
+            return None
+        is_stock = type(self).__getitems__ is Dataset.__getitems__ and type(self)._item is Dataset._item
+        return pins_buffers(fetch.collate_fn_after(self, indices)) if is_stock else None
 
     def _ahead_in(self, view: View) -> ReadAhead:
         if not ((ahead := self._read_ahead) and ahead.serves(view)):

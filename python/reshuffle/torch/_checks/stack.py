@@ -73,6 +73,11 @@ class Fetch(NamedTuple):
     loader: Loader
     is_on_this_thread: bool
 
+    def collate_fn_after(self, dataset: object, indices: object) -> object:
+        """The function that gets this read's items, if the loader itself has asked the dataset for them."""
+        is_direct = self.fetcher.dataset is dataset and self.request is indices
+        return self.fetcher.collate_fn if is_direct else None
+
 
 class FetchFinder:
     """Finds the fetch that a read of one dataset serves, in any process."""
