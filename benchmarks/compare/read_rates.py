@@ -125,7 +125,8 @@ def our_batches(kind: str, number: int, corpus: Corpus, options: dict[str, Any])
         tokens = dataset(transform=lambda _, sample: np.frombuffer(sample, np.uint16))
         stream = reshuffle.torch.Stream(tokens, reshuffle.pack(corpus.sample_bytes // 2, corpus.batch_size))
         return islice(stream, corpus.samples // corpus.batch_size // 2)
-    ours = dataset(transform=None if kind == "buffer" else lambda _, sample: sample)
+    transforms = {"buffer": None, "copy": lambda key, sample: (key, sample)}
+    ours = dataset(transform=transforms.get(kind, lambda _, sample: sample))
     ours.set_epoch(corpus.epoch)
     if kind in ("buffer", "copy"):
         return (
