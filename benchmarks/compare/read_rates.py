@@ -170,7 +170,10 @@ def cpu_s() -> float:
     """The CPU time of this process and its loader's processes."""
     stats = (Path(f"/proc/{it.pid}/stat").read_text() for it in multiprocessing.active_children())
     ticks = sum(int(it) for stat in stats for it in stat.rpartition(")")[2].split()[11:13])
-    return time.process_time() + ticks / os.sysconf("SC_CLK_TCK")
+    ended = os.times()
+    return (
+        time.process_time() + ticks / os.sysconf("SC_CLK_TCK") + ended.children_user + ended.children_system
+    )
 
 
 def set_cache(files: list[Path], is_cold: bool) -> None:
