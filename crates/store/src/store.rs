@@ -38,6 +38,7 @@ pub const PREFETCHED: usize = 512;
 pub struct Store {
     pub(crate) header: Header,
     pub(crate) recovery: Recovery,
+    pub(crate) is_in_memory: bool,
     pub(crate) index: Index,
     /// Of the data file.
     pub(crate) space: Space,
@@ -105,6 +106,11 @@ impl Store {
 
     pub fn recovery(&self) -> Recovery {
         self.recovery
+    }
+
+    /// See [`Disk::is_memory`](crate::Disk::is_memory).
+    pub fn is_in_memory(&self) -> bool {
+        self.is_in_memory
     }
 
     /// Each held sample and its size, in ascending order. Drafts are not held.

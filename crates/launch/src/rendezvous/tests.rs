@@ -31,6 +31,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         incarnation: number,
         share_port: None,
         reads_the_store: false,
+        room: Default::default(),
         may_be_a_spare: machines.contains(':'),
         host: format!("host{number}"),
         rank: None,
@@ -130,6 +131,7 @@ fn prepared(last: u64) -> Stage {
         round: (0..=last).sum(),
         recorded: None,
         recipe: None,
+        survey: None,
     }
 }
 
@@ -164,7 +166,7 @@ fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_
         [Some("w1".into()), Some("w2".into()), None]
     );
 
-    meeting.pass(11, &[0, 2, 3], &Stage::Running);
+    meeting.pass(34, &[0, 2, 3], &Stage::Running);
     assert_eq!(name(&meeting, 3), None);
     meeting.pass(1, &[0, 2, 3], &Stage::Running);
     assert_eq!(name(&meeting, 3).unwrap(), "w1");
@@ -389,6 +391,7 @@ fn with_automatic_senders() -> Meeting {
     };
     let mut meeting = Meeting::headed_by("2:4", &able(0));
     (0..4).for_each(|machine| meeting.say(machine, &ToHead::Arrive(able(machine).into(), None)));
+    meeting.say(0, &ToHead::Report(Stage::Surveyed(Some(super::fit::tests::survey(0, 0, 2).into()))));
     meeting
 }
 
