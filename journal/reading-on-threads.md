@@ -15,7 +15,7 @@ One process reads and hashes about 3 GB/s of large samples, which is less than L
 
 ## One buffer for a batch
 
-There were two ways. The threads could fill a ring of tensors, as in the prototype. Or a `collate_fn` can copy the samples into one tensor. The ring saves that copy, but a skipped or dropped sample, a compressed one, or a batch that is not the expected one would each need a second implementation, and the program would have to say when a pinned buffer may be used again. `collate_buffer` copies, and leaves the lifetime to PyTorch's pinned allocator. The ring was not built. The copy's cost is in the figures, and is the first thing to remove if large samples must go faster.
+There were two ways. The threads could fill a ring of tensors, as in the prototype. Or a `collate_fn` can copy the samples into one tensor. The ring saves that copy, but a skipped or dropped sample, a compressed one, or a batch that is not the expected one would each need a second implementation, and the program would have to say when a pinned buffer may be used again. `collate_buffer` copies, and leaves the lifetime to PyTorch's pinned allocator. The copy's cost is in the figures. It was removed later: see [batches-in-place.md](batches-in-place.md).
 
 ## Figures
 
@@ -43,3 +43,23 @@ Below about 16 KB the trainer's own thread is the limit, and more threads add no
 Each batch also costs about 75 µs in PyTorch and in our checks. Touching all of a run's objects in a tight loop, so that their cache lines come back from the other cores together, gained about 5% at 4 KB. That was within the noise, and was not kept.
 
 A `Stream` spends about 5 µs a sample in Python on marks and `pack`, and a stage of the program's own added about 5 more for the check of its order. Both now have a short way for the usual case, whose gain could not be told from the shared machine's noise. They remain Python for each sample, so with short samples threads gain a stream little. Going further needs marks that cover a run of samples.
+
+## A second look
+
+`docs/benchmarks.md` has the later figures, against all three other loaders. They come from a machine with another processor, on which LitData is slower with large samples (21 thousand a second at 110 KB, not 34). So the better warm ratios there are the machine's doing, and no gain of ours.
+
+**The roofline.** At 110 KB, a profile on the shared machine gives 40% of the CPU to the hash and 31% to the kernel's copy, and finds next to no page faults. On the quiet machine, one thread alone takes 50 µs a sample, so four threads and the caller could read 100 thousand a second. They read 80. At 4 KB in batches of 64, the trainer's thread takes 3.3 µs a sample: 1.9 in the interpreter, 0.7 in our extension, 0.4 in the C library and 0.2 in the kernel. The aim of 2.5 times LitData's rate allows 2.5 µs. The interpreter's share is spread over some forty functions of PyTorch and of the read checks, and no single one was worth changing. That aim is still missed.
+
+Each setting was tried alone, with four threads and a warm cache. These are thousands of samples a second, as the median of three with the worst run in brackets.
+
+| change | 4 KB | 110 KB | kept |
+|---|---|---|---|
+| none | 239 (225) | 78 (76) | |
+| prefetch each object's first and last cache line as a run is taken | 273 (273) | | yes |
+| gather discards up to 32 MB, not 4 | 274 (246) | 78 (75) | no: it holds room back, and a long slice sends few messages anyway |
+| two runs for each thread, not three | 244 (229) | 82 (68) | no |
+| runs of 256 KB, or of 1 MB | | 75 (62), 73 (66) | no |
+
+The prefetch, the gathering and two runs together gave only 279 (241), so part of those gains is noise.
+
+A `Stream` told the worker of its discards after every chunk of 64 samples, if the slice was short. It now gathers them as a dataset does. On the shared machine the trainer's thread took about 10 µs a sample at 4 KB either way, so no gain was shown. The cost is in the marks, which are still made for each sample.

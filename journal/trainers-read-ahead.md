@@ -37,3 +37,25 @@ Iterating a slice now reads in runs. Warm, by itself, that took the CPU time of 
 
 - **Whole bands for all short samples.** On a disk with no order, a band merges into almost nothing, and only fills the cache. With evictions, the disk read 3.95 bytes for each byte at 4 KB with no processes, and 10.8 with four, where 0.4.0 read 2.04. Four processes became half as fast as in 0.4.0. Hence the test of whether a band is worth it, and the halving.
 - **`RWF_NOWAIT` on every read.** `preadv2` costs 0.1 to 0.3 µs more than `pread`, which made warm reads of short samples 5 to 12% slower. Now one in 32 of those is watched, and the difference is within the noise of this machine.
+
+## Pages on their way counted as lost
+
+With threads, some cold runs of large samples were less than half as fast as the others. A log of the losses showed why. Each hinting thread waited only for its own last piece, but a disk answers in any order. The next probe then met a page that was still on its way, took it for evicted, and halved the stretch. At 110 KB the stretch fell from 284 samples to 17 within the first 1,700, with memory to spare. Hints now wait for all pieces that can still be in flight, and the same run logged one loss in place of more than eighty.
+
+These are thousands of samples a second, cold, on a quiet machine, with the worst run in brackets. Rows of 110 KB and 4 KB have three runs, and the others two.
+
+| | before | waiting for all pieces |
+|---|---|---|
+| 110 KB, 4 threads | 18.9 (7.3) | 22.6 (20.9) |
+| 110 KB, 8 threads | 24.6 (19.4) | 23.3 (13.7) |
+| 110 KB, no threads | 12.5 (10.1) | 13.7 (13.4) |
+| 110 KB, 4 processes | 13.5 (13.4) | 14.4 (12.8) |
+| 1 MB, 4 threads | 2.7 (2.6) | 2.6 (2.6) |
+| 4 KB in tiles, 4 threads | 189 (160) | 197 (126) |
+| 100 B in tiles, 4 threads | 352 (333) | 282 (237) |
+
+So the gain is small beside the spread, and slow runs still occur. The change was kept because the false losses are a fault whatever they cost on this disk. A later run with it gave 345 (245) at 100 B.
+
+These gained nothing at 110 KB, against 22.6: turning off the kernel's own read-ahead for the trainer's reads (18.7), one hinting thread (19.9), and hints of 1 MB in place of 128 KB (22.9).
+
+A cold sample of 110 KB takes 139 µs of CPU against 62 warm, presumably since the kernel fills the cache for a hint page by page. Direct reads would avoid that, and were not tried. With four loader processes the rate is near that of the other loaders with four (14 against 12.5 for WebDataset), and costs as much CPU, so sending the batches seems to be the limit there.
