@@ -33,6 +33,10 @@ Samples of 4 KB in slices of 48 MB, on a quiet machine of 32 cores, **one run ea
 
 The lone trainer's rate is noisy: the third and fifth rows have the same layout.
 
+Against 0.4.0 there is only one pair of runs so far, with 16 workers and slices of 32 MB on three cores of a shared machine. At 4 KB the epoch went from 79 to 142 MB/s, its CPU from 19.4 to 14.9 s/GB, a lone
+trainer from 47 to 132 MB/s, and the bytes written from 1.06 to 1.03. That is short of the aims of 4 times for the epoch and 8 for a trainer. With 64 workers 0.4.0 did not finish within the minute that it was given.
+500 B, long samples and a warm cache on a disk are not measured.
+
 ## What failed
 
 - **Keeping the earlier slice for refills.** Three slices of uneven sizes do not quite fit a spare of 2. The last samples push out the smallest of the earlier slice one by one, and later tiles are written into those holes.
