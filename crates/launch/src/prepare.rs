@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use reshuffle_corpus::{Manifest, Sharing, StoreRequest, awaited_request};
+use reshuffle_corpus::{Manifest, Sharing, StoreRequest, abandon_store_reads, awaited_request, store_pace};
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{DiskLimit, Membership};
 use reshuffle_program::{
@@ -89,6 +89,15 @@ pub fn warn_of_withdrawal(cause: &str) {
     logging::warning(&format!("the launch goes on without this machine's automatic sender: {cause}"));
 }
 
+/// Leaves the share of an automatic sender that the launch does without to the others, and reads no more of it.
+fn stop_indexing(found: &mut Findings, meeting: &mut Meeting) {
+    if let Some(server) = meeting.share.take() {
+        server.withdraw();
+        abandon_store_reads();
+        (found.indexing, found.indexed) = (None, None);
+    }
+}
+
 impl Launch {
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
     /// Also returns a manifest that has yet to be [kept](Self::keep). Returns nothing to a spare that was not needed.
@@ -108,6 +117,7 @@ impl Launch {
             warn_of_withdrawal(
                 "it has not indexed the same corpus as the master's machine in time, or the staged shares have proved too large",
             );
+            stop_indexing(&mut found, meeting);
         }
         self.folder.check_is_ours_alone()?;
         let clearing = self.folder.clearing_for(&self.args.request(), &start)?;
@@ -218,7 +228,11 @@ impl Launch {
                         wait.extend_once(self.member_timeout(last.may_go_on || self.evicts()) + STOP_WITHIN);
                     }
                     if let (None, Some(preparation)) = (&awaited, &to_prepare) {
-                        match self.prepare_or_withdraw(preparation, found, meeting)? {
+                        let readiness = self.prepare_or_withdraw(preparation, found, meeting)?;
+                        if preparation.takes_progress && self.settings().automatic_senders > 0 {
+                            meeting.attendee.report_pace(store_pace());
+                        }
+                        match readiness {
                             Readiness::Indexing => {
                                 stuck_at = awaited_request();
                                 let progress = latest_indexing().filter(|_| preparation.takes_progress);
@@ -313,6 +327,9 @@ impl Launch {
     ) -> Result<Readiness> {
         let is_automatic = self.settings().has_an_automatic_sender(&preparation.roles);
         found.is_an_automatic_sender |= is_automatic;
+        if found.is_an_automatic_sender && !preparation.roles.reads_the_corpus() {
+            stop_indexing(found, meeting);
+        }
         if preparation.lacks_room && !std::mem::replace(&mut found.lacks_room, true) {
             warn_of_withdrawal(
                 "its staging folder has no room for a share beside the worker; give a --staging on a larger disk",
@@ -321,6 +338,9 @@ impl Launch {
         match self.prepare(preparation, found, meeting) {
             Err(error) if is_automatic => {
                 warn_of_withdrawal(&format!("{error:#}"));
+                if !preparation.roles.has(NodeKind::Master) {
+                    stop_indexing(found, meeting);
+                }
                 (meeting.share, found.indexed, found.is_an_automatic_sender) = (None, None, false);
                 Ok(Readiness::Reached(Stage::Withdrawn))
             }
@@ -340,6 +360,10 @@ impl Launch {
         if !roles.reads_the_corpus() {
             return Ok(Readiness::Reached(Stage::Ready));
         }
+        ensure!(
+            meeting.share.is_some() || !self.settings().has_an_automatic_sender(roles),
+            "it has withdrawn before"
+        );
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
         }
@@ -393,6 +417,12 @@ impl Launch {
             if let Some(awaited) = add_job_in_etcd(&mut known, is_unknown)? {
                 return Ok(Readiness::Awaits(awaited));
             }
+            let is_only_in_etcd = is_unknown && known.jobs.len() > stored.jobs.len();
+            let must_index_alone = is_only_in_etcd && self.args.manifest.is_none() && !self.args.new_job;
+            ensure!(
+                !(must_index_alone && self.settings().has_an_automatic_sender(&roles)),
+                "the job resumes with no --manifest, so this machine would have to index all of the corpus"
+            );
             check_settings(&request, &known.jobs)?;
             let sharing = self.sharing(preparation, meeting)?;
             let (round, has_a_stand_in) = (Some(*round), preparation.has_a_stand_in);
