@@ -11,6 +11,7 @@ use reshuffle_node::names::some_of;
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_wire::{control::LaunchId, record::JobRecord};
 
+use super::automatic;
 use super::protocol::{
     Arrival, EarlierJob, LastLaunch, NodeKind, Recorded, Released, Rival, Roles, Settings,
 };
@@ -52,6 +53,7 @@ pub fn roles(
                 && !roles[at].has(NodeKind::Sender)
         }));
         able.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
+        automatic::add_none_on_a_resume(machines, &mut able);
         for (number, at) in (settings.senders..).zip(able) {
             roles[at].0.push((NodeKind::Sender, number));
         }

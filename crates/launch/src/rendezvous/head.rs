@@ -194,7 +194,7 @@ impl Head {
             (self.automatic.borrow_mut(), Vec::from_iter(machines.iter().map(|it| it.1)));
         let awaits_a_survey = automatic.awaits_a_survey(&self.settings, &roles);
         let lack_room = automatic.choose(&self.settings, &callers, &mut roles);
-        let mut senders = assignment::senders(&arrivals, &roles);
+        let mut senders = automatic.keep_numbers(&self.settings, &arrivals, &mut roles);
         if awaits_a_survey {
             roles.iter_mut().filter(|it| !it.has_first_sender()).for_each(|it| it.0.clear());
         } else {
@@ -411,6 +411,7 @@ impl Machine for Head {
                     stage_since: now,
                     lacks_manifest: false,
                     asks_to_leave: false,
+                    pace: Default::default(),
                     gave_up: None,
                     bytes: [body.len(), 0],
                     arrived_at: now,
@@ -440,6 +441,7 @@ impl Machine for Head {
                 }
             }
             (Ok(ToHead::AsksToLeave(asks)), Some(caller)) => caller.asks_to_leave = asks,
+            (Ok(ToHead::Pace(pace)), Some(caller)) => caller.pace = pace,
             (outcome, _) => {
                 // A machine of another version reads ours from any answer.
                 if let Err(DecodeError::OtherVersion(_)) = outcome {
