@@ -729,3 +729,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Reading ahead for peers, and padded writes](reading-ahead-for-peers-and-padded-writes.md)
 - [The bookkeeping of short samples](the-bookkeeping-of-short-samples.md)
 - [Tiles](tiles.md)
+- [Batches are read straight into their tensor](batches-in-place.md)
