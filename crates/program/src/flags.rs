@@ -110,6 +110,10 @@ pub struct JobFlags {
 }
 
 /// The value of `--evict-after`. It has no time if that is `never`.
+///
+/// `never` keeps the members, and so the slices, as the operator has set them. It is not the default, since a lost
+/// machine then stops the job until it is replaced or removed. Give it where a run must keep its membership and can
+/// wait. See journal/the-trainers-word.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EvictAfter(pub Option<Duration>);
 
