@@ -52,6 +52,47 @@ With three ballots a forgotten proposal can outrank a connected guest's record. 
 | `test_ambiguous_resumes.py`, `test_hidden_datasets.py`, `test_replicas.py`, `test_elastic.py`, `test_epoch_loader.py`, `test_accelerate.py`, `loop_judge.py`, `stop_and_resume.py` and other callers | A checkpoint that lacks a field is refused, and a load needs `set_epoch`. | The same. |
 | `test_each_sample_reaches_the_weights_once_whatever_changes`, `test_a_streams_processes_need_not_be_forked` | The first shares its body with a test of bad samples, and the second spawns its rank. | The same. |
 
+## With stores, refills, early evictions and views
+
+A reviewer who wrote none of these changes read every change to an existing test or judge from `8c814038` on. These verdicts come from reading alone: no seed was replayed, and no bug was planted.
+
+### Looser, or narrower
+
+| Test or judge | How | Verdict |
+|---|---|---|
+| **fair_eviction**, `judge/eviction.rs` | They accept an eviction after 3 s, if the trainers of all other members have left the worker out. | Looser by the new rule itself. The simulation holds the master to 3 s, less a quarter. The check of promises allows for TCP's back-off and 2 s of slack, so a cut of just over half a second excuses such an eviction there. Its first form accepted three wrong evictions, which a tester found and `selftest.py` now has. |
+| `judge/eviction.rs`, "has yet to start" | A member has started if it is among the record's voters. Before, it had to be in the last release. | Looser only before a member's first release, as the master now is. A voter has answered a ballot, so the promise is the same. |
+| `breakdowns.rs` in the simulation, a new judge | After seed 16000000177 failed, it lets a minority be told to leave when most workers reach no sender. | **Weaker: the judge gave way, and not the product.** Those machines leave for no gain, and no data is at risk. `docs/monitoring.md` and D231 did not name this limit, and now do. Dead disks are judged as before. |
+| `after_a_wipe_an_early_read_does_not_wait_behind_other_fetches` | No seed reached its marks any more, so it is a script, which ends 30 s after the wipe. | The same marks and judge, and the old seed still runs. The script breaks the limit if it runs for 120 s. That is a known issue with a failing test of its own. |
+| **known_errors** | It accepts `MachineLost` in a round in which ranks were ended or cut off. | Looser by the new error itself. It does not check the 45 s, which `test_launch_losses.py` does. |
+| `judge/link.rs`, `legs.rs`, `waits.rs` | An early start in file order may fetch a twelfth more, and most of its reads may wait for 1.1 passes. What the first epoch leaves of that twelfth is allowed to the second. | Looser only for the new seeds from 30,000,000,000, and as the guides say. Every other seed has an allowance of 0. |
+| `test_senders_that_share_a_cache_together_leave_a_tenth_of_its_disk` | Mirrors under `run` may take nine tenths of the disk, and no longer a fifth. | Looser by the new rule itself. The disk is smaller than the corpus, so the limit binds, and its slack of two files is gone. |
+| `a_range_of_machines_starts_after_the_last_call_…` | A waiting spare gets a silent machine's place after 35 s, and no longer within 10. | Later by the new rule itself. It now also fails if that comes a second sooner. |
+| `assert_read_once` in `test_store_passes.py`, a new test | Under `--senders auto`, two probes a machine do not count as requests. | Looser by those requests. The limit on bytes is the same. |
+
+### Not declared by their authors
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_band_lies_in_few_runs_after_many_epochs_with_discards`, a new test | Its limit went from 0.5 runs a sample to 0.6 while tiles were being built. | Looser. It injects no fault, and a slice without tiles has about 1. |
+| The check of promises, in one job of four | It is on a view, which takes no additions. Five new rounds also change which rounds a seed draws. | No rule changed. A sweep has a quarter fewer jobs that add samples, and an old seed no longer replays its old job. |
+| The simulation's workers | Two in three lay their slices out in tiles, but only at a spare under 2. Samples of any size are written by lanes. | Old seeds take other courses under the same judges. Tiles at the default spare are never simulated, and meet no fault in `test_tiles.py` either. |
+| `test_machines_with_far_less_room_than_the_first_get_no_automatic_sender`, a new test | It was deleted with the rule that it tested. | `test_room_for_shares.py` holds both kinds of job to one pass, under the rule that replaced it. |
+| `tests/conftest.py` | Each run of the tests has a cache of its own. | The same. |
+
+### As strict, or stricter
+
+| Test or judge | Change | Verdict |
+|---|---|---|
+| `judge/ballot.rs`, `judge/worker.rs` | A member that is evicted early still counts as awaited for a late quorum. A worker may vouch only for members that its trainers name. | Stricter. |
+| `test_with_little_spare_a_wiped_worker_costs_under_two_slices_…` | It demands 1 to 2 slices from senders, in place of 1.5 to 2.5. | Stricter on the cost. The lower limit only shows that the wipe took effect. |
+| Three tests in `situations.rs` | They have new seeds, since the old ones no longer reached their marks. | The same marks. Two of the old seeds serve other tests, and 1750009297 runs nowhere now. |
+| `cache/tests/placement.rs` | It demands each sample's tile, in place of its next owner. | As strict. The limit of 32 runs is the same. |
+| `test_status_the_metrics_and_the_report_show_how_long_trainers_waited` | Totals include the waits since the last release. | As strict: the sums must still be equal. |
+| `test_a_wait_in_the_only_epoch_shows_while_it_lasts_and_after_the_job` | The text, which is rounded, may say 2.00 s. | As strict. The metrics must still be above 2. |
+| `test_drawn_training.py`, `test_drawn_streams.py`, `promise_check/torch_trainer.py`, `test_threads.py` | They also draw `threads`, or also read through `collate_buffer`. | The same judges, and the earlier draws are kept. Only a third of the draws now read with no threads, which is the default. |
+| `scripted_worker.rs`, `memory_bucket.py` | One passes over the new `Reads` message, and the other caches its ETags by content. | The same. |
+
 ## Four seeds that still fail
 
 Each is past a limit of [the fault model](../docs/promises.md#where-that-ends) before its judge objects. None shows a loss or a wrong answer within the model. Times are in simulated seconds.
