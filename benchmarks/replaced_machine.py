@@ -25,6 +25,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--transport", default="relay", help="under peers, the other workers refill it")
+    parser.add_argument("--keep-folder", action="store_true", help="only restart the worker")
     parser.add_argument("--program", default="reshuffle")
     args = parser.parse_args()
 
@@ -38,7 +39,8 @@ def main() -> None:
         print("worker | has its slice, s | has its first batch, s | has ten batches, s")
         for name in (cluster.workers[run % args.workers] for run in range(args.runs)):
             cluster.kill(name)
-            shutil.rmtree(cluster.nodes[name]["dir"])
+            if not args.keep_folder:
+                shutil.rmtree(cluster.nodes[name]["dir"])
             began, first = time.monotonic(), args.slice_samples // 2
             cluster.restart(name)
             part = cluster.connect(name).epoch(0, early_start=True, first_position=first, progress=False)

@@ -180,6 +180,7 @@ impl Worker {
     /// Asks peers and senders for what is missing, and tells the master what the stream may bring.
     fn ask_for_samples(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
         let (state, cache) = (self.state.as_ref().filter(|it| it.is_in_effect())?, self.storage.cache_mut()?);
+        self.receiver.fetch_pinned(self.trainers.take_newly_missed());
         let slice = state.released_samples().map_or(&[][..], |slice| slice);
         let (awaited, waits_at) = (&self.trainers.awaited_samples(state), &self.trainers.waiting_positions());
         let awaited_position = self.trainers.awaited_position(state, cache).map(|it| it as usize);

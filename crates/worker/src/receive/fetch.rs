@@ -36,10 +36,12 @@ const FETCHES_A_SLICE: u64 = 256;
 
 #[derive(Default)]
 pub struct Fetcher {
-    to_fetch: VecDeque<SampleId>,
+    to_fetch: FetchQueue,
     /// The part of that list which peers are asked for first, as soon as there is room.
-    to_refill: VecDeque<SampleId>,
+    to_refill: FetchQueue,
     to_fetch_throttle: Throttle,
+    /// Samples have been added since the list was made, so it may no longer be in reading order.
+    is_out_of_order: bool,
     /// Of the last read whose samples were put at the front of that list.
     hastened_position: Option<usize>,
     /// Drafts whose other stripes will not come unasked, with where their gap began when we last asked.
@@ -53,6 +55,40 @@ pub struct Fetcher {
     last_was_retry: bool,
     fetch_at: Time,
     window: WindowEstimator,
+}
+
+/// Samples to ask for. Pinned ones go first, since the others may wait for room that only trainers free.
+#[derive(Default)]
+struct FetchQueue {
+    first: VecDeque<SampleId>,
+    unpinned: VecDeque<SampleId>,
+}
+
+impl FetchQueue {
+    /// The pinned samples must come first.
+    fn new(mut first: VecDeque<SampleId>, plan: &DiskPlan) -> Self {
+        Self { unpinned: first.split_off(first.partition_point(|&it| plan.is_pinned(it))), first }
+    }
+
+    fn front(&self) -> Option<&SampleId> {
+        self.first.front().or(self.unpinned.front())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.front().is_none()
+    }
+
+    fn pop_front(&mut self) {
+        self.first.pop_front().or_else(|| self.unpinned.pop_front());
+    }
+
+    fn push_front(&mut self, sample: SampleId) {
+        self.first.push_front(sample);
+    }
+
+    fn push_back(&mut self, sample: SampleId, plan: &DiskPlan) {
+        if plan.is_pinned(sample) { &mut self.first } else { &mut self.unpinned }.push_back(sample);
+    }
 }
 
 /// What trainers do, which decides what is fetched first.
@@ -126,22 +162,39 @@ impl Fetcher {
         let bytes = self.batch_bytes(LEAST_FETCH_BYTES);
         let is_idle = self.to_fetch.is_empty() && self.to_refill.is_empty();
         if is_idle && peers.refilling_bytes() < FETCHES_AT_ONCE as u64 * bytes {
-            self.list(peers.take_from_a_slow_owner(bytes, cache, out), peers);
+            self.list(peers.take_from_a_slow_owner(bytes, cache, out), peers, cache.plan());
         }
     }
 
-    fn list(&mut self, samples: Vec<SampleId>, peers: &PeerTransport) {
-        (self.to_refill, self.to_fetch) = samples.into_iter().partition(|&it| peers.would_refill(it));
+    fn list(&mut self, samples: Vec<SampleId>, peers: &PeerTransport, plan: &DiskPlan) {
+        let (to_refill, to_fetch) = samples.into_iter().partition(|&it| peers.would_refill(it));
+        (self.to_refill, self.to_fetch) = (FetchQueue::new(to_refill, plan), FetchQueue::new(to_fetch, plan));
+        self.is_out_of_order = false;
     }
 
-    /// Takes back the refills that are over, and lists again what they did not bring.
+    /// A long slice is pinned over many turns. To make the list anew at each would keep its first read waiting.
+    pub fn add_pinned(&mut self, samples: Vec<SampleId>, peers: &PeerTransport) {
+        for sample in samples {
+            let queue = if peers.would_refill(sample) { &mut self.to_refill } else { &mut self.to_fetch };
+            queue.first.push_back(sample);
+            self.is_out_of_order = true;
+        }
+    }
+
+    /// Takes back the refills that are over, and queues what they did not bring. To make the whole list anew for that
+    /// would take most of the loop's time, since some refill ends at almost every turn.
     fn end_refills(&mut self, peers: &mut PeerTransport, cache: &SampleCache) {
         for sample in std::mem::take(&mut peers.returned) {
             self.fetching.remove(&sample);
             if cache.plan().wants(sample) {
-                self.to_fetch_throttle.invalidate();
-                // A read may wait for it, and must not also wait for the next list.
-                self.hastened_position = None;
+                if peers.would_refill(sample) {
+                    // Its refill has ended with its plan, and the next plan has other holders.
+                    self.to_fetch_throttle.invalidate();
+                } else {
+                    self.to_fetch.push_back(sample, cache.plan());
+                }
+                // A read may wait for it, and must not also wait for the samples ahead of it.
+                (self.is_out_of_order, self.hastened_position) = (true, None);
             }
         }
     }
@@ -154,7 +207,7 @@ impl Fetcher {
             self.to_refill.push_front(sample);
         }
         let mut promised_bytes = peers.reserved_bytes().saturating_add(self.reserved_bytes());
-        while let Some(&sample) = self.to_refill.front() {
+        while let Some(&sample) = self.to_refill.front().filter(|_| peers.can_begin_refill()) {
             if plan.wants(sample) && self.is_untried(sample) && peers.would_refill(sample) {
                 if !plan.may_fetch(sample, promised_bytes) {
                     break;
@@ -213,7 +266,7 @@ impl Fetcher {
         }
         self.end_refills(peers, cache);
         if self.to_fetch_throttle.due_at(cache.policy.shortages).is_some_and(|at| now >= at) {
-            self.list(reading.to_fetch(cache.plan()), peers);
+            self.list(reading.to_fetch(cache.plan()), peers, cache.plan());
             self.to_fetch_throttle.note_pass(
                 now,
                 cache.policy.shortages,
@@ -261,7 +314,8 @@ impl Fetcher {
 
     /// With millions of samples the list is made anew only every few seconds, which a read should not wait for.
     fn hasten(&mut self, peers: &PeerTransport, reading: Reading, cache: &SampleCache) {
-        let is_outdated = self.to_fetch_throttle.due_at(cache.policy.shortages).is_some();
+        let is_outdated =
+            self.is_out_of_order || self.to_fetch_throttle.due_at(cache.policy.shortages).is_some();
         let waits_at = reading.waits_at.first().copied().filter(|_| is_outdated);
         let is_new = std::mem::replace(&mut self.hastened_position, waits_at) != waits_at;
         let Some(position) = waits_at.filter(|_| is_new) else { return };

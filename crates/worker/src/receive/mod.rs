@@ -224,6 +224,11 @@ impl Receiver {
         unrepaired_bytes
     }
 
+    /// Has these samples fetched next, in this order. Trainers have just pinned them.
+    pub fn fetch_pinned(&mut self, samples: Vec<SampleId>) {
+        self.fetcher.add_pinned(samples, &self.peers);
+    }
+
     /// The cache must follow the plan for the goal. Returns when to be polled again, if nothing happens before.
     pub fn poll(
         &mut self,

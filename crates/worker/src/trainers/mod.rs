@@ -79,6 +79,9 @@ pub use self::{
 };
 use super::{cache::SampleCache, config::TrainerFiles, epoch::EpochState, tasks::DiskPool};
 
+/// A read that waits needs several turns of the loop, so those are kept short.
+const PINS_BESIDE_A_READ: usize = 2048;
+
 /// What the event loop lends to answer trainers with.
 pub struct Resources<'a> {
     pub state: &'a EpochState,
@@ -100,6 +103,8 @@ pub struct TrainerSessions {
     pub listings: SliceListings,
     /// The positions that have yet to be pinned since a trainer last asked for the whole slice.
     to_pin: Range<usize>,
+    /// The samples at those positions that the fetcher has yet to hear of.
+    newly_missed: Vec<SampleId>,
     /// Kept only with readers, where the master asks it before an addition.
     pub has_handed_out: bool,
     /// The local ranks that have been handed the released slice.
@@ -178,6 +183,7 @@ impl TrainerSessions {
             holdings: Holdings::default(),
             awaits_a_rank: false,
             to_pin: 0..0,
+            newly_missed: Vec::new(),
             has_handed_out: false,
             served_ranks: BTreeSet::new(),
             discards: Discards::restored(discards),
@@ -409,13 +415,21 @@ impl TrainerSessions {
         if cache.plan().unread_samples() as usize == slice.len() {
             self.to_pin = 0..0;
         }
-        let kept = self.to_pin.by_ref().take(POSITIONS_A_TURN).filter(|&it| !self.discards.contains(it));
+        let at_once = if self.waiting_positions().is_empty() { POSITIONS_A_TURN } else { PINS_BESIDE_A_READ };
+        let kept = self.to_pin.by_ref().take(at_once).filter(|&it| !self.discards.contains(it));
         for samples in
             Vec::from_iter(kept.filter_map(|position| slice.get(position).copied())).chunks(PREFETCHED)
         {
             cache.plan().prefetch_samples(samples.iter().copied());
-            samples.iter().for_each(|&sample| cache.policy.pin(sample));
+            let is_missed =
+                |&&sample: &&_| cache.policy.pin_unannounced(sample) && !cache.plan().holds(sample);
+            self.newly_missed.extend(samples.iter().filter(is_missed));
         }
+    }
+
+    /// The missing samples of the released slice that have been pinned since the last call, in reading order.
+    pub fn take_newly_missed(&mut self) -> Vec<SampleId> {
+        mem::take(&mut self.newly_missed)
     }
 
     /// What only this worker knows to be in the way of its waiting trainers.

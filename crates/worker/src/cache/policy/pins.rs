@@ -8,11 +8,20 @@ use super::Policy;
 impl Policy {
     /// Trainers want to read this sample, so it is kept, or fetched if need be. The validation part always is.
     pub fn pin(&mut self, sample: SampleId) {
-        let is_for_training = sample.0 < self.sizes.samples();
-        if is_for_training && !self.plan.is_pinned(sample) && !self.plan.is_on_its_way(sample) {
-            self.plan.pin(sample);
+        if self.pin_unannounced(sample) {
             self.note_shortage();
         }
+    }
+
+    /// As [`Self::pin`], for a caller that tells the fetcher itself. Returns whether the sample is newly pinned.
+    pub fn pin_unannounced(&mut self, sample: SampleId) -> bool {
+        let is_for_training = sample.0 < self.sizes.samples();
+        let is_new = is_for_training && !self.plan.is_pinned(sample) && !self.plan.is_on_its_way(sample);
+        if is_new {
+            self.plan.pin(sample);
+            self.changes += 1;
+        }
+        is_new
     }
 
     /// Has a sample fetched that [is left to the repeats](DiskPlan::is_left_to_the_repeats).

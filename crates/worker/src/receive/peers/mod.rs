@@ -171,6 +171,11 @@ impl PeerTransport {
         self.refill().is_some_and(|refill| refill.would_take(sample))
     }
 
+    /// Whether few enough samples wait for their holders to be found.
+    pub fn can_begin_refill(&self) -> bool {
+        self.refill().is_none_or(Refill::can_take_more)
+    }
+
     /// Takes a sample that it [would refill](Self::would_refill), and later lists it as [`Self::returned`].
     pub fn begin_refill(&mut self, sample: SampleId, room_bytes: u64) {
         if let Some(refill) = self.refill_mut() {

@@ -15,8 +15,8 @@ use crate::{
     tasks::{Candidates, HoldersTask, RefillPlan},
 };
 
-/// So many samples take a task some milliseconds, and the first read need not wait for the holders of millions.
-const SAMPLES_A_TASK: usize = 1 << 14;
+/// So many samples take the loop and a task some milliseconds. A read waits for about ten such turns.
+const SAMPLES_A_TASK: usize = 1 << 11;
 
 pub struct Refill {
     plan: Arc<RefillPlan>,
@@ -58,6 +58,11 @@ impl Refill {
     /// Nobody else holds a worker's part of the validation split, whose ids follow the training samples'.
     pub fn would_take(&self, sample: SampleId) -> bool {
         sample.0 < self.plan.spec.sizes.samples() && !self.seen.contains(&sample)
+    }
+
+    /// The next task's worth is enough. Any more stay with the fetcher, where a sample that a read waits for can pass them.
+    pub fn can_take_more(&self) -> bool {
+        self.unplaced.len() < SAMPLES_A_TASK
     }
 
     pub fn take(&mut self, sample: SampleId, room_bytes: u64) {
