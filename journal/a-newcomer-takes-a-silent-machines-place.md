@@ -50,6 +50,7 @@ A machine beyond `MAX` waited "for the next launch", and gave up at `--launch-ti
 
 - A spare stays one while the launch ends, however long the last command takes, and is then dismissed with 0 if no member has failed. A machine that first comes after a command has ended is meant for the next launch, and is not dismissed.
 - The cost: the same line, typed again while a full elastic launch runs, now ends with that launch's success instead of running after it. Nothing tells the two apart.
+- A spare at first displaced a machine that was paused for 30 s, after 12. A machine that is started during a silence is somebody's word that the silent one is lost, but a spare that was there before is not. Such a spare now waits 35 s, or until the trainers' word has evicted the machine. That adds 23 s to a silent loss beside a spare, and nothing to a death that closes its connections.
 - A test of automatic senders found that the head gave places to callers that had themselves fallen silent. A dead spare would have taken the place before a live one. Callers must now have been heard within 5 s.
 
 ## A worker's name

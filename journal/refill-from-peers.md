@@ -31,12 +31,30 @@ It also showed a limit. A sample that the lost worker had for two epochs in a ro
 | 8 shrink to 7 | | 0.04 | | |
 
 A replacement that starts at once also waits 3 s for the master to give up the silent holder of its name, or 10 s with credentials. That is now nearly all of the loss.
+Both waits stay. Under `run` the head has itself waited 3 s before it gives a name away, so the first is over by then. The second holds back only the next release, for at most 7 s more, and torchrun takes 16 s or longer to admit the machine.
+To lift it would take the head's word, and the head needs only the workers' key, against whose holders [the wait protects](bug-stolen-name.md).
 
-**A cost that is still open.** With tiny samples the first batch comes later than before. In `benchmarks/replaced_machine.py --transport peers --slice-samples 500000` (4 workers, 200 bytes a sample, the first epoch, no cap), it came 2 to 3 s after the
-slice was handed over, against 0.1 s in 0.4.0. A quarter of that slice has no other copy. The likely cause is that what senders supply for the first reads queues behind all that peers have sent, since blocks reach the disk in order. Three tries, on a busy machine:
+**A cost with tiny samples.** The first batch came later than before. In `benchmarks/replaced_machine.py --transport peers --slice-samples 500000` (4 workers, 200 bytes a sample, the first epoch, no cap), it came 2 to 3 s after the
+slice was handed over, against 0.1 s in 0.4.0. A quarter of that slice has no other copy. The guess was that what senders supply for the first reads queues behind all that peers have sent, since blocks reach the disk in order. Three tries, on a busy machine:
 
 - Fetching at once what no peer has, without waiting for the next list: no change. It was kept.
 - Pausing the exchange during a refill: 5 s.
 - That, and copying only as far ahead as reads go: about 1 s, but the tenth batch was no sooner.
 
-The last two were dropped. A bound on the samples in flight, and not only on their bytes, has yet to be tried.
+The last two were dropped, and the guess was wrong. A trace of the waiting read showed short queues, but only one or two turns of the worker's loop a second, and a read needs about ten.
+The list of all missing samples was made anew at nearly every turn: each refill that ended, and each further part of the slice that was pinned, put it out of date. A pass took 0.3 to 0.5 s of CPU, and on a busy machine outlasted the pause that was meant to bound its share.
+
+These are seconds from the handover to the first batch. The machine was shared, with a load of 100 to 400, so only the large steps mean much.
+
+| change, each on top of the last | seconds |
+|---|---|
+| 0.4.0 | 0.1 to 0.3, once 1.1 |
+| before | 5.7 to 11.5 |
+| A refill's leftovers join the queue, and a refill takes only one task's worth ahead | 5.0 to 5.5, with 3.2 s of the loop's CPU |
+| Samples that are pinned in bulk join the queue too | 1.2 to 4.3, with 1.5 s of CPU |
+| Tasks, and pins beside a waiting read, of 2,048 samples | 0.6 to 2.4 |
+
+**It is still slower than 0.4.0.** The tenth batch came 0.7 to 2.3 s after the handover, against 0.4 to 0.9, and the handover itself 0.5 to 2.6 s later, which was not looked into. A sample that its holder lacks takes a task, a peer and then a sender, where it took one fetch.
+To fetch the first thousand samples from a sender would hide that from the first batch and not from the tenth, so it was not built. Most of the loop's remaining time is lookups in the plan's `RecordMap`.
+
+A restart with the folder kept is as fast as in 0.4.0: a worker had its first batch after 0.9 to 1.1 s against 1.0 to 1.2, and a whole job after 1.8 to 2.2 s against 1.8 to 2.0.

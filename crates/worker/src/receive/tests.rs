@@ -109,6 +109,17 @@ fn a_read_of_a_lost_sample_does_not_wait_for_a_new_list_of_fetches() {
     assert!(matches!(&fetches[..], [(_, wanted)] if wanted.samples == slice[1..3]));
 }
 
+#[test]
+fn samples_that_are_pinned_in_bulk_are_fetched_in_their_order_with_no_new_list() {
+    let (rig, slice) = (&mut Rig::wanting(Share::NONE, 4, 100), [3, 1, 2, 0].map(SampleId));
+    let mut receiver = Receiver::connected(rig);
+    let shortages = rig.cache.policy.shortages;
+    assert!(slice.iter().all(|&sample| rig.cache.policy.pin_unannounced(sample)));
+    receiver.fetch_pinned(slice.into());
+    assert!(matches!(&receiver.fetches(Time::ZERO, rig)[..], [(_, wanted)] if wanted.samples == slice));
+    assert_eq!(rig.cache.policy.shortages, shortages);
+}
+
 /// Answers all fetches for so many seconds, with the samples that can be read. Returns how many fetches there were.
 fn serve(
     receiver: &mut Receiver,

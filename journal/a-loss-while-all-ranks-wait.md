@@ -1,0 +1,50 @@
+# A machine is lost while all ranks wait for an epoch
+
+## The problem
+
+[The trainers' word](the-trainers-word.md) evicts a lost machine once the other ranks have a process group without it. But ranks in `set_epoch` make no collective call, and torchrun restarts nothing for a machine that merely disappears.
+So a loss in the first fill, or in any epoch that the link bounds, still cost all of `--evict-after`.
+
+## The options
+
+| option | verdict |
+|---|---|
+| The master evicts a machine whose `run` has ended | Not built. It is a new rule of eviction on the head's word, machines that are preempted together would race, and it does nothing for a silent cut. |
+| Waiting ranks make a collective call now and then | Not built. Ranks that are not waiting would match it with a different call. |
+| They probe in a second group, or with a receive | Not built. NCCL reports no closed connection that way, and a Gloo group beside it needs an interface that users may not have set up. |
+| They read torchrun's heartbeats | Not built. Those call a machine dead after 15 s, so a pause of half a minute would fail the ranks. |
+| `run` tells the waiting ranks, which fail as a collective call would have | Chosen. |
+
+The head lists two kinds of loss, and each `run` puts the list in a file beside its socket. A waiting rank reads that once a second, and raises `MachineLost` for a machine of its own process group.
+
+- **The command has ended,** as its `run` has said or its closed link shows. A collective call would fail at once.
+- **Neither the head nor a master hears the machine.** A collective call would fail at the group's timeout, so the wait does too. Silences under 45 s are not listed, so a pause of half a minute ends no wait.
+
+Nothing here evicts. torchrun restarts the ranks, and the existing rule does the rest, with its quorum. A wrong word from the head costs one restart.
+
+A replacement has the lost machine's name. So each loss carries the number of its `run`, and ranks disregard the losses that were listed before their group's first collective call.
+To exchange those numbers in that call would be more exact, but ranks of 0.4.0 could not read the longer message.
+
+## What it gains
+
+`python -m benchmarks.failures --in-the-fill`: four machines, real torchrun, a first fill of 90 s, a debug build on four busy cores. One run each. Without a new machine these cost `--evict-after` before; that was not run again.
+
+| failure | until torch's new group | then until a batch, which is the rest of the fill |
+|---|---|---|
+| a machine dies | 51.6 s | 49.1 s |
+| SIGTERM | 50.1 s | 49.7 s |
+| a silent cut, with a group's timeout of 60 s | 96.6 s | 23.5 s |
+| a machine dies, and a spare waits | 16.1 s | 70.7 s |
+| a machine dies, and a replacement comes | 20.9 s | 67.5 s |
+| a silent cut, and a spare waits | CUTSPARE |
+
+The first column is what the same failures cost in mid-epoch.
+
+## What it does not cover
+
+- With PyTorch's default timeouts, a silent cut still costs `--evict-after`. Anything shorter would be a guess.
+- Nobody tells of a head that is killed or cut off, or of workers that were started without `run`.
+
+## How it is checked
+
+The simulation has no `run` and no ranks. The round `lost_in_a_wait` of the check of promises loses a machine under `--evict-after 1h` while all ranks wait, and its rule **known_errors** rejects a `MachineLost` after a pause or a node's death.
