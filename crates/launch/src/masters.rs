@@ -63,6 +63,7 @@ pub struct Asker {
     pub worker: String,
     pub joining: Option<JoiningId>,
     pub has_ended: bool,
+    pub is_head: bool,
 }
 
 /// Asks each master about a job's launch.
@@ -79,12 +80,12 @@ pub fn call(
 fn call_within(
     masters: &[SocketAddr],
     (job, launch): (JobId, LaunchId),
-    Asker { worker, joining, has_ended }: Asker,
+    Asker { worker, joining, has_ended, is_head }: Asker,
     security: &Security,
     timeout: Duration,
     is_enough: impl Fn(&LaunchReport) -> bool,
 ) -> Vec<Reply> {
-    let request = ToMaster::AskLaunch { launch, worker, joining, has_ended };
+    let request = ToMaster::AskLaunch { launch, worker, joining, has_ended, is_head };
     let masters: Vec<_> = masters.iter().map(SocketAddr::to_string).collect();
     let is_ours = |report: &LaunchReport| report.launch == launch && report.job.is_none_or(|it| it == job);
     let ends_the_wait = |order: &Order| matches!(order, Order::Launch(it) if is_ours(it) && is_enough(it));

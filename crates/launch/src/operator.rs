@@ -90,7 +90,7 @@ impl Lookout {
                     continue;
                 }
                 has_told_of_end = now.has_ended;
-                let asker = Asker { joining, has_ended: now.has_ended, ..record.asker() };
+                let asker = Asker { joining, has_ended: now.has_ended, is_head, ..record.asker() };
                 let replies = record.call_until_led(&security, asker);
                 let look = Look {
                     has_told_of_end,

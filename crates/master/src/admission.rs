@@ -73,8 +73,8 @@ impl Master {
             ToMaster::Ballot(request) => {
                 self.council.serve_peer(link, request, out).unwrap_or_else(|_| out.close(link))
             }
-            ToMaster::AskLaunch { launch, worker, joining, has_ended } => {
-                let report = self.report_on_launch(now, launch, worker, joining, has_ended);
+            ToMaster::AskLaunch { launch, worker, joining, has_ended, is_head } => {
+                let report = self.report_on_launch(now, launch, worker, joining, has_ended, is_head);
                 self.director.answer_and_close(now, link, Order::Launch(Box::new(report)), out)
             }
             ToMaster::ExcuseLedgers { launch, masters } => {

@@ -142,6 +142,7 @@ impl Master {
         worker: String,
         joining: Option<JoiningId>,
         has_ended: bool,
+        is_head: bool,
     ) -> LaunchReport {
         let (director, roster) = (&self.director, self.director.roster());
         let (is_member, is_heard, link) =
@@ -180,7 +181,7 @@ impl Master {
             evicted: roster.evicted(),
             is_worker_silent: !is_heard,
             silent: notes.survey.silent.clone(),
-            unheard: notes.survey.unheard.clone(),
+            unheard: notes.survey.unheard.as_ref().filter(|_| is_head).cloned(),
             last_at_work: notes.survey.last_at_work.map(|at| now.saturating_sub(at)),
             ended: notes.ended.iter().cloned().collect(),
             was_removed,

@@ -222,7 +222,7 @@ fn a_question_of_run_costs_the_master_of_4000_machines_about_as_much_as_that_of_
             let worker = format!("w{number}");
             crowd.say(
                 LinkId(workers),
-                &ToMaster::AskLaunch { launch, worker, joining: None, has_ended: false },
+                &ToMaster::AskLaunch { launch, worker, joining: None, has_ended: false, is_head: false },
             );
             crowd.say(LinkId(number), &ToMaster::Worker(crowd.report.clone()));
         }

@@ -178,6 +178,9 @@ pub enum ToMaster {
         joining: Option<JoiningId>,
         /// Its command has ended.
         has_ended: bool,
+        /// Only the launch's head is told which members are unheard, since that list can be long.
+        #[serde(default)]
+        is_head: bool,
     },
     /// From the `reshuffle run` of a launch that is to replace this one. Answered by `Alive`.
     EndLaunch {
