@@ -64,6 +64,22 @@ def test_a_machine_outlasts_a_pause_of_half_a_minute_beside_a_spare_and_no_longe
     assert train([*machines[:2], spare], 2, corpus) == names
 
 
+def test_a_machine_that_wakes_after_it_was_replaced_kills_its_command(network, corpus):
+    command = ["sh", "-c", "trap 'echo it had time to stop >&2' TERM; while true; do sleep 0.1; done"]
+
+    def start(host, rank):
+        flags = "--machines", "2:3", "--head", "a", "--machine-rank", rank
+        return network.start(host, *flags, command=command)
+
+    *_, paused = [start(host, rank) for rank, host in enumerate("abc")]
+    wait_until(lambda: "keep-command" in paused.nodes(), "its command runs")
+    paused.signal_all(signal.SIGSTOP)
+    start("d", 2).await_line("this machine is w2")
+    paused.signal_all(signal.SIGCONT)
+    assert paused.exit_code() == 2
+    assert "it had time to stop" not in paused.log.read_text()
+
+
 def test_a_silent_standby_does_not_hold_a_replacement_up(network, corpus):
     head, lost, third = machines = network.launch("abc", "--masters", 3)
     train(machines, 0, corpus)

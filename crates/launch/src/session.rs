@@ -26,7 +26,7 @@ use super::{
     nodes,
     operator::{Look, Lookout, Situation},
     rendezvous::{
-        Attendee,
+        Attendee, PLACE_WAS_TAKEN,
         protocol::{FromHead, LastLaunch, Losses, NodeKind, Outsiders, Stage, Start},
     },
     replace::REPLACED,
@@ -67,6 +67,8 @@ pub struct Session<'a> {
     /// Why the leading master has last said that this machine should leave, and whether the head has agreed.
     cause_to_leave: Option<String>,
     is_leaving: bool,
+    /// Another machine has its place. Its launcher must not join the others again, so its command gets no time to stop.
+    is_displaced: bool,
     /// What the command's ranks have been told.
     published: Losses,
     stalls: Stalls,
@@ -125,6 +127,7 @@ impl<'a> Session<'a> {
             outsiders: Outsiders::default(),
             cause_to_leave: None,
             is_leaving: false,
+            is_displaced: false,
             published: Losses::default(),
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
@@ -287,7 +290,10 @@ impl<'a> Session<'a> {
     /// One turn of every wait. Fails if the launch cannot go on.
     fn tend(&mut self) -> Result<()> {
         match self.attendee.next() {
-            Some(FromHead::Abort(line)) => bail!(line),
+            Some(FromHead::Abort(line)) => {
+                self.is_displaced |= line == PLACE_WAS_TAKEN;
+                bail!(line)
+            }
             Some(FromHead::MayLeave) => {
                 let cause =
                     self.cause_to_leave.as_ref().context("the head dismisses this machine unasked")?;
@@ -446,7 +452,7 @@ impl<'a> Session<'a> {
     /// When all machines are stopped, our signal may come just after the head has left. The command then gets as long
     /// to save as if the signal had come first.
     fn stop_command(&mut self, mut keeper: Keeper) -> Result<()> {
-        if keeper.paused_at().is_some() {
+        if keeper.paused_at().is_some() || self.is_displaced {
             keeper.kill()
         } else {
             keeper.signal(Signal::TERM)

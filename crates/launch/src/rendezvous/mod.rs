@@ -31,6 +31,7 @@ use std::time::Duration;
 
 pub use self::{attendee::Attendee, head::Head, running::Patience};
 
+pub const PLACE_WAS_TAKEN: &str = "another machine has taken this one's place";
 const ANOTHER_LAUNCH: &str = "the head has begun another launch";
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 pub const SILENT_AFTER: Duration = Duration::from_secs(5);

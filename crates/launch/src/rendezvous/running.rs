@@ -11,7 +11,7 @@ use reshuffle_shell::addresses::address_towards;
 use reshuffle_wire::control::{JoiningId, LaunchId};
 
 use super::{
-    SILENT_AFTER, assignment,
+    PLACE_WAS_TAKEN, SILENT_AFTER, assignment,
     caller::{Answers, Caller},
     protocol::{
         Arrival, FromHead, Joining, Losses, NodeKind, Outsiders, Roles, Roll, Settings, Stage, Start,
@@ -194,7 +194,7 @@ impl Running {
         let has_a_spare = newcomers.iter().any(|(_, it)| it.is_a_spare() && now < it.heard_at + SILENT_AFTER);
         for (link, caller) in newcomers {
             if caller.has_started() {
-                answers.push((link, FromHead::Abort("another machine has taken this one's place".into())));
+                answers.push((link, FromHead::Abort(PLACE_WAS_TAKEN.into())));
             } else if self.was_removed(&caller.arrival) {
                 let line = "an operator has removed this machine from the job, and another has its worker's name; \
                             delete the job's folder in --dir to join as a new machine";
