@@ -22,6 +22,8 @@ The head lists two kinds of loss, and each `run` puts the list in a file beside 
 
 Nothing here evicts. torchrun restarts the ranks, and the existing rule does the rest, with its quorum. A wrong word from the head costs one restart.
 
+The first version raised under any launcher. A tester found that this ended a launch with torchrun's default of no restarts, which 0.4.0 had outlived if the machine came back: to admit a machine takes no restart. Ranks now wait on if torchrun has none left.
+
 A replacement has the lost machine's name. So each loss carries the number of its `run`, and ranks disregard the losses that were listed before their group's first collective call.
 To exchange those numbers in that call would be more exact, but ranks of 0.4.0 could not read the longer message.
 
@@ -36,7 +38,7 @@ To exchange those numbers in that call would be more exact, but ranks of 0.4.0 c
 | a silent cut, with a group's timeout of 60 s | 96.6 s | 23.5 s |
 | a machine dies, and a spare waits | 16.1 s | 70.7 s |
 | a machine dies, and a replacement comes | 20.9 s | 67.5 s |
-| a silent cut, and a spare waits | CUTSPARE |
+| a silent cut, and a spare waits | 47.9 s | 46.3 s |
 
 The first column is what the same failures cost in mid-epoch.
 

@@ -30,7 +30,7 @@ for line in sys.stdin:
 """
 
 
-def start(network, host, group_timeout_s=1800):
+def start(network, host, group_timeout_s=1800, **variables):
     flags = (
         "--machines",
         "2:3",
@@ -41,7 +41,7 @@ def start(network, host, group_timeout_s=1800):
         "--rate",
         "4kbit",
     )
-    return network.start(host, *flags, command=[sys.executable, "-c", TRAINER, group_timeout_s])
+    return network.start(host, *flags, command=[sys.executable, "-c", TRAINER, group_timeout_s], **variables)
 
 
 def wait_in_a_group(machines, port):
@@ -80,6 +80,16 @@ def test_a_loss_ends_the_wait_of_its_own_group_and_not_that_of_the_spare_which_h
     wait_in_a_group([*others, spare], 29501)
     time.sleep(2)
     assert have_ended([*others, spare], 29501) == [False] * 3
+
+
+def test_a_rank_waits_on_if_its_failure_would_end_torchrun(network, corpus):
+    restarts = {"TORCHELASTIC_MAX_RESTARTS": 1}
+    machines = [start(network, it, TORCHELASTIC_RESTART_COUNT=int(it == "a"), **restarts) for it in "abc"]
+    wait_in_a_group(machines, 29500)
+    machines[2].cut_power()
+    machines[1].await_line("group 29500 ends with MachineLost")
+    time.sleep(3)
+    assert have_ended(machines[:1], 29500) == [False]
 
 
 @pytest.mark.slow

@@ -6,6 +6,7 @@ Ranks that wait make no such call. If all of them wait, neither they nor torchru
 
 import json
 import math
+import os
 import weakref
 from collections.abc import Collection
 from contextlib import suppress
@@ -57,6 +58,8 @@ def check_no_loss(socket: str, workers: Collection[str], waited_s: float) -> Non
     """Raises if a collective call among these workers' ranks would have failed within `waited_s`."""
     if (world := dist.group.WORLD) is None or (earlier := _ended_earlier.get(world, {}).get(socket)) is None:
         return
+    if _would_end_the_launch():
+        return
     losses = Losses.beside(socket)
     causes = {worker: "has left the launch" for worker, _ in losses.ended - earlier}
     for worker, silent_s in losses.silent_s.items():
@@ -69,6 +72,12 @@ def check_no_loss(socket: str, workers: Collection[str], waited_s: float) -> Non
             f"the machine of worker {lost} {causes[lost]}, so its ranks will not come to this epoch; restart "
             "the ranks, as an elastic torchrun does by itself, or make a new process group"
         )
+
+
+def _would_end_the_launch() -> bool:
+    """Whether torchrun has no restart left. It still restarts waiting ranks for a machine that joins."""
+    most = os.environ.get("TORCHELASTIC_MAX_RESTARTS")
+    return most is not None and int(os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")) >= int(most)
 
 
 def _timeout_s(group: "dist.ProcessGroup") -> float:
