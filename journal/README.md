@@ -730,3 +730,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The bookkeeping of short samples](the-bookkeeping-of-short-samples.md)
 - [Tiles](tiles.md)
 - [Batches are read straight into their tensor](batches-in-place.md)
+- [A machine is lost while all ranks wait for an epoch](a-loss-while-all-ranks-wait.md)
