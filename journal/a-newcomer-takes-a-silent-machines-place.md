@@ -2,7 +2,7 @@
 
 ## The problem
 
-A study of what failures cost found three faults in how a running launch treated a machine that came late.
+A tester who measured what failures cost found three faults in how a running launch treated a machine that came late.
 
 | case | 0.4.0 |
 |---|---|
@@ -38,8 +38,8 @@ The machine was shared, and these are single runs.
 
 | | before | after |
 |---|---|---|
-| Below `MAX`, a replacement comes 15 s after a silent death | 601 s (the study) | 0.7 s |
-| Three masters, and a replacement comes 7 s after a standby's machine died | 15 to 20 s (the study) | 6.3 s, of which 5 are the rest of the 12 |
+| Below `MAX`, a replacement comes 15 s after a silent death | 601 s (the tester's run) | 0.7 s |
+| Three masters, and a replacement comes 7 s after a standby's machine died | 15 to 20 s (the tester's runs) | 6.3 s, of which 5 are the rest of the 12 |
 | A cut of 9.5 s, both ways or one way, or `run` alone paused for 14 s, beside a spare | displaced in all three | kept |
 
 Under real torchrun, after a silent death, a spare brought the next batch after 20.1 s, and a replacement that came 15 s late below `MAX` after 53.9 s. In both, that was 0.1 s after torch's process group was up.

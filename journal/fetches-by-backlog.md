@@ -1,6 +1,6 @@
 # Fetches by backlog
 
-**The problem.** A relay gave fetches to its senders in turn. A worker has four open, so soon all four waited at the slowest sender. In a study of failures,
+**The problem.** A relay gave fetches to its senders in turn. A worker has four open, so soon all four waited at the slowest sender. In a tester's run,
 one of two senders had a store twenty times slower than the link, and a replacement's first batch came 11 to 14 times later. A worker that dials the senders itself
 chose the one with the fewest open fetches, which helps less than it seems: the slow sender then holds half of the fetches, and each waits twenty times as long.
 

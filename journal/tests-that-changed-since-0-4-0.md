@@ -69,6 +69,7 @@ A reviewer who wrote none of these changes read every change to an existing test
 | `test_senders_that_share_a_cache_together_leave_a_tenth_of_its_disk` | Mirrors under `run` may take nine tenths of the disk, and no longer a fifth. | Looser by the new rule itself. The disk is smaller than the corpus, so the limit binds, and its slack of two files is gone. |
 | `a_range_of_machines_starts_after_the_last_call_…` | A waiting spare gets a silent machine's place after 35 s, and no longer within 10. | Later by the new rule itself. It now also fails if that comes a second sooner. |
 | `assert_read_once` in `test_store_passes.py`, a new test | Under `--senders auto`, two probes a machine do not count as requests. | Looser by those requests. The limit on bytes is the same. |
+| `test_going_through_all_items_reads_each_file_once` | On 300 files it allows 9 repeats of late requests, where it allowed none. | Looser there, by the product's own limit. A new case of 60 files with as many rows still allows none, so a file that is always read twice fails both. |
 
 ### Not declared by their authors
 

@@ -17,6 +17,8 @@ The only automatic way to lose a member was `--evict-after` of silence. The surv
 Each worker reports the digest of the members that its waiting requests name, unless those are the job's own. So a healthy job sends no more than before.
 The master takes the members that are heard and report one digest, and checks that it is the digest of just those members. Requests for the validation split count too, and for 2 s after they are refused, since a restarted script may validate before it asks for an epoch.
 
+`--evict-after never` turns off both kinds of eviction, for a run that must keep its members and so its slices. It gains no time: a lost machine then stops the job until it is replaced or removed. So it is not the default.
+
 ## What it gains
 
 `python -m benchmarks.failures`: four machines in network namespaces, real torchrun, default settings, a debug build on four busy cores. One run each, with the early start on a resume, which [has its own page](an-early-start-on-a-resume.md).
