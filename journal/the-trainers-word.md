@@ -17,6 +17,8 @@ The only automatic way to lose a member was `--evict-after` of silence. The surv
 Each worker reports the digest of the members that its waiting requests name, unless those are the job's own. So a healthy job sends no more than before.
 The master takes the members that are heard and report one digest, and checks that it is the digest of just those members. Requests for the validation split count too, and for 2 s after they are refused, since a restarted script may validate before it asks for an epoch.
 
+`--evict-after never` turns off both kinds of eviction, for a run that must keep its members and so its slices. It gains no time: a lost machine then stops the job until it is replaced or removed. So it is not the default.
+
 ## What it gains
 
 `python -m benchmarks.failures`: four machines in network namespaces, real torchrun, default settings, a debug build on four busy cores. One run each, with the early start on a resume, which [has its own page](an-early-start-on-a-resume.md).
@@ -41,7 +43,11 @@ Under 0.4.0 the first row had its group after 45.9 s, and its batch 554.5 s late
 
 ## What it does not cover
 
-Ranks that wait in `set_epoch` make no collective call, so they do not notice a loss, and go on naming the lost machine. That costs `--evict-after`, or the dataset's `timeout`.
+Ranks that wait in `set_epoch` make no collective call, so they do not notice a loss, and go on naming the lost machine. `run` now [tells them](a-loss-while-all-ranks-wait.md).
+
+A machine that comes back from a cut of about a minute is heard again, or is added back, while its torchrun is still stuck on the store. A tester saw the others stand 40 to 56 s for that. It is open: only the removal of a member that is heard would end it.
+
+A tester also found that a master which took over before the first release evicted nobody early, since it knew of no member that had started. It now goes by the record's voters.
 
 ## How it is checked
 
