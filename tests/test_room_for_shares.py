@@ -69,7 +69,7 @@ def test_shares_that_prove_larger_than_their_files_are_given_back(rows):
     rows.launch(*AUTO)
     rows.train(0, 1)
     assert have_senders(rows.machines) == ONLY_THE_HEAD
-    assert "of staged copies, to keep room for the worker" in rows.machines[1].log.read_text()
+    assert "the staged shares have proved too large" in rows.machines[1].log.read_text()
     assert staged_bytes(rows, "b") == 0
 
 
