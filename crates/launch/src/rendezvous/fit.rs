@@ -18,6 +18,8 @@ struct Lack {
     staged_after_losses: u64,
     /// This is the sum over all machines.
     mirrors: u64,
+    /// This is of the machine that lacks most.
+    mirrors_after_losses: u64,
 }
 
 impl Lack {
@@ -26,6 +28,7 @@ impl Lack {
             staged: self.staged.max(other.staged),
             staged_after_losses: self.staged_after_losses.max(other.staged_after_losses),
             mirrors: self.mirrors.saturating_add(other.mirrors),
+            mirrors_after_losses: self.mirrors_after_losses.max(other.mirrors_after_losses),
         }
     }
 }
@@ -70,16 +73,18 @@ impl Fit<'_> {
         let shares = self.survey.shares.0.get(senders - 1)?;
         let ShareSize { staged_bytes, mirror_bytes } = *shares.get(number)?;
         // All files of a lost sender may fall to one other. The first is not counted as lost, since the launch needs it.
-        let others = shares.iter().enumerate().skip(1).filter(|(other, _)| *other != number);
-        let mut others = Vec::from_iter(others.map(|(_, it)| it.staged_bytes));
-        others.sort_unstable_by_key(|&bytes| Reverse(bytes));
-        others.truncate(self.machines.saturating_sub(self.survey.fewest_machines));
+        let after_losses = |bytes_of: fn(&ShareSize) -> u64| {
+            let others = shares.iter().enumerate().skip(1).filter(|(other, _)| *other != number);
+            let mut others = Vec::from_iter(others.map(|(_, it)| bytes_of(it)));
+            others.sort_unstable_by_key(|&bytes| Reverse(bytes));
+            others.truncate(self.machines.saturating_sub(self.survey.fewest_machines));
+            others.into_iter().fold(bytes_of(&shares[number]), u64::saturating_add)
+        };
         let room = room.beyond_the_worker(&self.survey.job);
         Some(Lack {
             staged: staged_bytes.saturating_sub(room),
-            staged_after_losses: others
-                .into_iter()
-                .fold(staged_bytes, u64::saturating_add)
+            staged_after_losses: after_losses(|it| it.staged_bytes).saturating_sub(room),
+            mirrors_after_losses: after_losses(|it| it.staged_bytes.saturating_add(it.mirror_bytes))
                 .saturating_sub(room),
             mirrors: mirror_bytes.saturating_sub(room.saturating_sub(staged_bytes)),
         })
@@ -133,5 +138,12 @@ pub mod tests {
     fn a_machine_needs_room_for_the_staged_shares_of_those_that_may_be_lost() {
         assert_eq!(chosen(&survey(120, 0, 3), [120, 60, 60, 60]), [0, 1, 2]);
         assert!(chosen(&survey(120, 0, 3), [120, 59, 59, 59]).is_empty());
+    }
+
+    #[test]
+    fn mirrors_must_fit_after_a_loss_too_if_the_first_sender_can_hold_all() {
+        assert!(chosen(&survey(0, 1200, 3), [2000, 310, 310, 310]).is_empty());
+        assert_eq!(chosen(&survey(0, 1200, 3), [2000, 600, 600, 600]).len(), 3);
+        assert_eq!(chosen(&survey(0, 1200, 3), [450; 4]).len(), 3);
     }
 }
