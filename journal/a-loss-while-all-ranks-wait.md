@@ -23,6 +23,7 @@ The head lists two kinds of loss, and each `run` puts the list in a file beside 
 Nothing here evicts. torchrun restarts the ranks, and the existing rule does the rest, with its quorum. A wrong word from the head costs one restart.
 
 The first version raised under any launcher. A tester found that this ended a launch with torchrun's default of no restarts, which 0.4.0 had outlived if the machine came back: to admit a machine takes no restart. Ranks now wait on if torchrun has none left.
+For the same reason a launch of a fixed size lists no silences: it could not go on without the machine, and a cut may heal.
 
 A replacement has the lost machine's name. So each loss carries the number of its `run`, and ranks disregard the losses that were listed before their group's first collective call.
 To exchange those numbers in that call would be more exact, but ranks of 0.4.0 could not read the longer message.

@@ -373,6 +373,8 @@ impl Running {
             if machine.is_gone(now) || machine.stage == Stage::Failed || machine.stop == Some(Stage::Stopped)
             {
                 losses.ended.push((worker(), machine.incarnation));
+            } else if self.settings.machines.is_fixed() {
+                // Its launcher could not go on without the machine, which may yet come back.
             } else if let Some(to_the_masters) = self.silence_to_the_masters(machine)
                 && let silence = to_the_masters.min(now.saturating_sub(machine.heard_at))
                 && silence >= SILENCE_IS_TOLD_AFTER

@@ -176,6 +176,23 @@ fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_
 }
 
 #[test]
+fn ranks_hear_of_a_long_silence_only_where_the_launcher_can_go_on_without_the_machine() {
+    for (machines, is_told) in [("2:3", true), ("3", false)] {
+        let mut meeting = Meeting::new(machines);
+        (0..3).for_each(|machine| meeting.arrive(machine));
+        meeting.pass(2, &[0, 1, 2], &prepared(2));
+        meeting.pass(2, &[0, 1, 2], &Stage::Running);
+        meeting.pass(60, &[0, 1], &Stage::Running);
+        let tells_of_it = |action: &Action| {
+            let Action::Send { head, .. } = action else { return false };
+            let word = message::decode(&head[LENGTH_BYTES..]);
+            matches!(word, Ok(FromHead::Roll(roll)) if roll.losses.silent.contains_key("w2"))
+        };
+        assert_eq!(meeting.out.actions.iter().any(tells_of_it), is_told);
+    }
+}
+
+#[test]
 fn a_newcomer_takes_the_name_of_the_machine_that_was_lost_last() {
     for last_lost in [1, 2] {
         let mut meeting = Meeting::new("2:3");
