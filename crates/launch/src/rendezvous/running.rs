@@ -59,6 +59,8 @@ pub struct Running {
     outsiders: Outsiders,
     /// The machines that an operator has removed, and whose names others have taken since.
     turned_away: Vec<(String, Option<JoiningId>)>,
+    /// When each spare first called, by its incarnation. A new link does not make it a newcomer.
+    spares_since: BTreeMap<u64, Time>,
     /// The last machines whose places others have taken, as in [`Losses::ended`].
     predecessors: VecDeque<(String, u64)>,
     /// As in [`Roll`].
@@ -148,6 +150,7 @@ impl Running {
             outsiders: Outsiders::default(),
             turned_away: Vec::new(),
             predecessors: VecDeque::new(),
+            spares_since: BTreeMap::new(),
             head_address,
         }
     }
@@ -193,6 +196,9 @@ impl Running {
         }
         let has_a_spare = newcomers.iter().any(|(_, it)| it.is_a_spare() && now < it.heard_at + SILENT_AFTER);
         for (link, caller) in newcomers {
+            if caller.is_a_spare() {
+                self.spares_since.entry(caller.arrival.incarnation).or_insert(caller.arrived_at);
+            }
             if caller.has_started() {
                 answers.push((link, FromHead::Abort(PLACE_WAS_TAKEN.into())));
             } else if self.was_removed(&caller.arrival) {
@@ -446,7 +452,10 @@ impl Running {
         } else {
             self.silence_to_the_masters(machine)
         };
-        let was_a_spare = newcomer.is_a_spare() && newcomer.arrived_at <= machine.heard_at;
+        let was_a_spare = self
+            .spares_since
+            .get(&newcomer.arrival.incarnation)
+            .is_some_and(|&since| since <= machine.heard_at);
         let patience =
             if was_a_spare && !is_no_member { KEEPS_ITS_PLACE_FROM_A_SPARE_FOR } else { KEEPS_ITS_PLACE_FOR };
         let is_long_to_the_head = now >= machine.heard_at + patience + SILENCE_OUTLASTS_A_CUT_BY;

@@ -176,6 +176,22 @@ fn a_range_of_machines_starts_after_the_last_call_and_takes_in_no_more_than_the_
 }
 
 #[test]
+fn a_spare_that_calls_again_during_a_silence_waits_as_long_as_before() {
+    let mut meeting = Meeting::new("2:3");
+    (0..3).for_each(|machine| meeting.arrive(machine));
+    meeting.pass(2, &[0, 1, 2], &prepared(2));
+    meeting.arrive(3);
+    meeting.pass(3, &[0, 1, 2, 3], &Stage::Running);
+    meeting.pass(15, &[0, 1], &Stage::Running);
+    meeting.head.closed(meeting.now, LinkId(3), &mut meeting.out);
+    meeting.arrive(3);
+    meeting.pass(19, &[0, 1, 3], &Stage::Running);
+    assert_eq!(meeting.start_of(3), None);
+    meeting.pass(1, &[0, 1, 3], &Stage::Running);
+    assert_eq!(meeting.start_of(3).unwrap().worker, "w2");
+}
+
+#[test]
 fn ranks_hear_of_a_long_silence_only_where_the_launcher_can_go_on_without_the_machine() {
     for (machines, is_told) in [("2:3", true), ("3", false)] {
         let mut meeting = Meeting::new(machines);
