@@ -81,7 +81,8 @@ Each machine now tells the head its bytes from the store, and the time for which
 The dropped machine breaks off its reads and its answers, so the others go to the next holder at once. In `tests/test_slow_store.py` a share that would take 600 s costs the store at most that share again.
 
 A tester then found that a machine which withdraws kept the mirrors that it had finished. It never gets the manifest, so no drop erased them. It now deletes its copies, unless another process uses the folder.
-A machine that is killed while it indexes, and comes back with no sender, still keeps what it had made.
+A machine that was killed while it indexed, and came back with no sender, kept its copies too. So the rule is now checked as each machine begins: in a job that can drop samples, a machine with no sender and no manifest of the job deletes the corpus's copies.
+A sender's machine locks the folder before it reports that it is prepared, so a machine that shares the folder leaves it alone. That lock does not cross a network file system, so folders there are never deleted by this rule.
 
 Two other rules were considered.
 

@@ -71,14 +71,17 @@ class Job:
         for rank, host in enumerate(hosts):
             if not (disk := self.site.folder / host).exists():
                 self.mount(disk, slices * self.slice_bytes)
-            place = {"NNODES": len(hosts), "MASTER_ADDR": "127.0.0.1", "NODE_RANK": rank}
-            keys = {
-                "AWS_ACCESS_KEY_ID": f"key-{host}",
-                "AWS_SECRET_ACCESS_KEY": "x",
-                "AWS_SKIP_SIGNATURE": "false",
-            }
-            own = {"XDG_CACHE_HOME": disk / "cache", "RESHUFFLE_CORPUS": "s3://bucket"}
-            self.machines.append(self.site.start(host, *self.format, *flags, **place, **keys, **own))
+            self.machines.append(self.start(host, rank, len(hosts), *flags))
+
+    def start(self, host, rank, machines, *flags, **options):
+        place = {"NNODES": machines, "MASTER_ADDR": "127.0.0.1", "NODE_RANK": rank}
+        keys = {
+            "AWS_ACCESS_KEY_ID": f"key-{host}",
+            "AWS_SECRET_ACCESS_KEY": "x",
+            "AWS_SKIP_SIGNATURE": "false",
+        }
+        own = {"XDG_CACHE_HOME": self.site.folder / host / "cache", "RESHUFFLE_CORPUS": "s3://bucket"}
+        return self.site.start(host, *self.format, *flags, **place, **keys, **own, **options)
 
     def train(self, *epochs):
         for epoch in epochs:
@@ -330,6 +333,44 @@ def test_an_automatic_sender_that_withdraws_keeps_no_copy_that_a_drop_would_miss
     assert has_failed.is_set()
     assert "sender" not in job.machines[2].nodes()
     wait_until(lambda: not job.mirrors("c"), "its mirrors are deleted")
+
+
+@pytest.mark.parametrize("returns", ["late", "in a relaunch"])
+def test_a_machine_that_is_killed_while_it_indexes_keeps_no_copy_that_a_drop_would_miss(job, returns):
+    def hold_one_file(request):
+        if is_from("c", request) and request.path.endswith("/2.tar") and "Range" in request.headers:
+            is_killed.wait(PATIENCE_S)
+
+    def start(host, *flags):
+        elastic = ("--machines", "3:4", "--readers", 4, *flags)
+        return job.start(host, HOSTS.index(host), "3:4", *elastic, PET_RDZV_CONF="last_call_timeout=8")
+
+    is_killed, job.store.answer = threading.Event(), hold_one_file
+    machines = {host: start(host, "--senders", "auto") for host in HOSTS}
+    wait_until(lambda: len(job.mirrors("c")) == 2, "its other files are mirrored")
+    for host in "c" if returns == "late" else "cdba":
+        machines[host].cut_power()
+    is_killed.set()
+    if returns == "late":
+        wait_until(lambda: all("worker" in machines[it].nodes() for it in "abd"), "the others begin")
+        assert len(job.mirrors("c")) == 2
+        machines["c"] = start("c", "--senders", "auto")
+    else:
+        machines = {host: start(host, "--senders", 1) for host in HOSTS}
+    wait_until(lambda: "worker" in machines["c"].nodes(), "it is back")
+    assert "sender" not in machines["c"].nodes()
+    wait_until(lambda: not job.mirrors("c"), "its mirrors are deleted")
+    assert job.mirrors("a")
+
+
+def test_machines_with_no_manifest_leave_the_copies_of_a_sender_that_shares_their_staging(job):
+    staging = job.site.folder / "staging"
+    for _launch in range(2):
+        job.launch("--job", "j", "--readers", 4, "--senders", 1, "--staging", staging)
+        wait_until(lambda: all("worker" in it.nodes() for it in job.machines), "all begin")
+        finish(job.machines)
+        assert len(list(staging.glob("*/*.mirror"))) == len(MEGABYTES)
+    job.assert_read_once()
 
 
 def test_one_file_that_only_all_disks_together_can_hold_is_read_once(job):

@@ -13,8 +13,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{
-    Change, CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, default_staging_root,
-    is_a_bare_folder,
+    Change, CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, claim_copies,
+    default_staging_root, is_a_bare_folder,
 };
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{JobSpec, SchemeKind};
@@ -158,6 +158,10 @@ impl Launch {
         } else {
             self.own_manifest(&corpus, stored, round, &mut others)?
         };
+        if roles.has(NodeKind::Sender) {
+            // Another machine may share the folder, and begin before this one's sender has opened it.
+            claim_copies(&self.staging_folders());
+        }
         if roles.has(NodeKind::Master) {
             let sizes = manifest.sizes();
             let split = describe_validation(sizes).map_or_else(String::new, |split| format!("; {split}"));

@@ -14,11 +14,11 @@ use std::{
 
 use anyhow::Result;
 use reshuffle_corpus::{
-    Location, Manifest, RoomKeeper, WorkerRoom, default_staging_root, mirror_beside, staging_path,
-    unstage_for_the_worker,
+    Location, Manifest, RoomKeeper, WorkerRoom, default_staging_root, delete_unused_copies,
+    is_on_a_local_disk, mirror_beside, staging_path, unstage_for_the_worker,
 };
 use reshuffle_plan::{DiskLimit, JobSpec};
-use reshuffle_program::{flags::JobFlags, logging, units::show_bytes};
+use reshuffle_program::{flags::JobFlags, logging, pinning, units::show_bytes};
 use reshuffle_store::{Disk, FolderDisk, MemoryDisk, file_system_of};
 use reshuffle_wire::access::Role;
 use reshuffle_worker::WorkerRecord;
@@ -232,6 +232,24 @@ impl Launch {
         }
         if let Some((manifest, spec)) = manifest.zip(spec) {
             self.warn_of_reads_from_the_store(start, &manifest, &spec);
+        }
+    }
+
+    /// Deletes the corpus's copies if this machine has no manifest by which to erase dropped samples in them. That is so if it
+    /// was killed while it indexed, and has come back with no sender. Copies that a sender has claimed are left to that one.
+    pub(super) fn delete_unerasable_copies(&self, start: &Start) {
+        let can_drop = self.args.job.grid.key().is_some();
+        if !can_drop || start.roles.reads_the_corpus() || self.args.manifest.is_some() {
+            return;
+        }
+        let mut folders = self.staging_folders();
+        folders.retain(|it| is_on_a_local_disk(it));
+        // The worker looks for the manifest in the same places.
+        let places = [self.folder.manifest(), self.args.corpus().default_manifest_path()];
+        let mut manifests = places.into_iter().flat_map(pinning::at_and_beside);
+        if !folders.is_empty() && !manifests.any(|it| self.args.job.gives(start.job, &it)) {
+            // A withdrawn sender's last write may hold this up.
+            Signals::kept_from_threads(|| thread::spawn(move || delete_unused_copies(&folders)));
         }
     }
 

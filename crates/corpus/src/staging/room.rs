@@ -144,6 +144,20 @@ pub fn delete_unused_copies(folders: &[PathBuf]) {
     }
 }
 
+/// Keeps other processes from deleting the copies in those of these folders that exist, until this one ends or gives them up.
+pub fn claim_copies(folders: &[PathBuf]) {
+    folders.iter().for_each(|folder| note_in_use(folder));
+}
+
+/// Whether every process that uses this folder runs on this machine. A network file system keeps the lock on a folder to the
+/// machine that took it, so a sender on another machine would go unseen.
+pub fn is_on_a_local_disk(folder: &Path) -> bool {
+    // ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs.
+    const LOCAL: [u32; 7] =
+        [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0x0102_1994, 0x794c_7630];
+    rustix::fs::statfs(folder).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)))
+}
+
 fn staged_copies(folders: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
     let files = folders.iter().filter(|it| is_ours(it)).flat_map(|it| entries(it));
     files.filter(|path| path.extension().is_some_and(|it| it == COPY_EXTENSION))
