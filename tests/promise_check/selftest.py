@@ -74,7 +74,7 @@ def evicted_early(*asks, silent_s=5):
     request = {"rank": 0, "lease": "early", "epoch": 7, "checkpoint": None}
     return [
         sound()[0] | {"evict_after": 3600, "members": names, "ranks": dict.fromkeys(names, 1)},
-        *trained(2, 0, {"w0": KEYS[:2], "w1": KEYS[2:4], "w2": KEYS[4:]}),
+        *trained(2, 0, {"w0": KEYS[::3], "w1": KEYS[1::3], "w2": KEYS[2::3]}),
         *(event("ask", t, worker=worker, members=members, **request) for t, worker, members in asks),
         event("fault", 99, silences=["w2"], what="cut", hosts=["w2"]),
         event("heal", 99 + silent_s),
