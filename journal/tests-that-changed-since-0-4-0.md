@@ -112,3 +112,20 @@ The same shortcut in `judge/votes.rs` could let a cold or late quorum pass witho
 **513480001326: a worker refuses a lease.** An addition is confirmed at 8.2. At 8.4 etcd is restored and all workers are wiped, which is the first limit, and the job goes on to epoch 8 without the addition.
 At 13.4 two disks are restored that have it. The master takes the addition back in at its old place, so the slice of the running epoch changes, and w2 refuses the old lease. Again the judge compares only the releases.
 This seed comes from the third sweep, and was not run at 0.4.0.
+
+## A launch that goes on from an older record
+
+A change to the worker's fetcher moved the simulation's timing, and seed 2500000132 failed: w1 served serial 1 although its trainers had been given serial 2. A developer who had not written that change replayed it.
+
+**Why the launch went back.** Launch 4 commits serial 2 (epoch 1), and w1 hands it over at 23.8. Launches 5 and 6 follow at 27.7 and 29.0, and by then all four workers have empty disks and m1 has an empty ledger.
+At 34.5, m0 is restored to a backup from before serial 2, and m2 to one from launch 1. No copy of serial 2 is left anywhere, so launch 6 goes on from the latest record that exists, which has serial 1.
+That is [the first limit](../docs/promises.md#where-that-ends): ledgers are restored and workers are wiped. The product is not at fault.
+
+**Why w1 served serial 1.** Its new trainer asked for epoch 0 at 41.05, while that was the last release that w1 knew as committed. Launch 6 then released epoch 1 as serial 2 again, and w1 answered the request that had come in time.
+The judge allows that if the trainers have had no later slice. It compared with the serial 2 of launch 4, whose line was lost. It already leaves out that comparison after a fork, but each launch has a history of its own, so this loss was not known as a fork.
+
+**The change, which accepts more.** `judge/worker.rs` also leaves out the comparison if the release last given was made by an earlier launch and is no ancestor of the worker's present record. The slice must still have been asked for while it was the last release.
+Whether a launch chose the right record is judged apart, in `judge/ballot.rs`, as before. Treating every new launch as a fork was rejected, since most launches keep the line and must be held to it. The seed stays in its sweep, and `situations.rs` names its situation.
+
+**A script replaces seed 11220004292,** which no longer reached "a forced fork shows only after an upgrade". One side of a partition is forced and then lost, and the other goes on after an upgrade with an ordinary quorum, so the forced ballot is the fork's only excuse.
+The mark and the judges are the same, and without the force the mark must not be hit. The script fails if the judge forgets at the upgrade that a ballot was forced, which was the original bug. The old seed still runs in `seeds_that_once_failed_pass`.

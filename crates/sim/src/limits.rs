@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use reshuffle_marks::Marks;
 use reshuffle_plan::{SampleId, SchemeKind, grid::CorpusChange};
 use reshuffle_wire::control::ToMaster;
 use reshuffle_worker::WorkerRecord;
@@ -31,8 +32,7 @@ pub fn drop_behind_a_partition(is_forced: bool) -> Verdict {
     scenario.spec = scenario.spec.with_readers(3);
     scenario.spec.scheme = SchemeKind::Grid;
     let mut world = World::resting_after_a_release(scenario)?;
-    let leader = world.statuses().find(|(_, status)| status.leads).ok_or("script: no master leads")?.0;
-    let standby = if leader == Host::Master(0) { Host::Master(1) } else { Host::Master(0) };
+    let standby = world.standby()?;
 
     world.cut_off(&[standby, Host::Worker(1)], FOR_GOOD);
     world.run_for(A_WHILE)?;
@@ -47,6 +47,38 @@ pub fn drop_behind_a_partition(is_forced: bool) -> Verdict {
     world.run_for(A_WHILE)?;
     world.stop(Host::Trainer(0, 0), RESTART_AFTER, true);
     world.run_for(A_WHILE)
+}
+
+/// A partition leaves the standby with one worker of three, and that side is lost for good just before an upgrade. The
+/// leader and the other two workers go on from their converted records. Returns the marks hit from the upgrade on.
+///
+/// Only if the standby was forced has its side committed anything. The history then forks after the upgrade, and the
+/// forced ballot from before it is the only excuse.
+pub fn upgrade_after_one_side_is_lost(is_forced: bool) -> Result<Marks, String> {
+    let scenario = Scenario { masters: 2, shares_a_ledger: false, evict_after: FOR_GOOD, ..job_of_three() };
+    let mut world = World::resting_after_a_release(scenario)?;
+    let standby = world.standby()?;
+
+    world.cut_off(&[standby, Host::Worker(1)], 2 * A_WHILE);
+    world.run_for(A_WHILE)?;
+    if is_forced {
+        world.force(standby);
+    }
+    world.run_for(A_WHILE - RESTART_AFTER)?;
+    world.lose_record(standby, false, A_WHILE);
+    world.swap_disk(1, &Default::default(), A_WHILE)?;
+    ensure!(!world.judge.history.is_lost(), "script: the history forked before the upgrade");
+
+    reshuffle_marks::take();
+    world.upgrade(A_WHILE)?;
+    world.run_for(2 * A_WHILE)?;
+    world.launcher.borrow_mut().resting = false;
+    let goes_on = |world: &World| {
+        let has_next_epoch = world.launcher.borrow().release.as_ref().is_some_and(|it| it.epoch > 0);
+        has_next_epoch && world.all_have_read()
+    };
+    ensure!(world.run_until(world.now + 4 * A_WHILE, goes_on)?, "the job does not go on after the upgrade");
+    Ok(reshuffle_marks::take())
 }
 
 /// Trainers get epoch 1. Then the ledger is wiped, and the only worker that still knows of that epoch is cut off. A
@@ -159,6 +191,12 @@ impl World {
         let is_read = world.run_until(world.now + A_WHILE, Self::all_have_read)?;
         ensure!(is_released && is_read, "script: the first epoch was not read");
         Ok(world)
+    }
+
+    /// The master of two that does not lead.
+    fn standby(&self) -> Result<Host, String> {
+        let leader = self.statuses().find(|(_, status)| status.leads).ok_or("script: no master leads")?.0;
+        Ok(if leader == Host::Master(0) { Host::Master(1) } else { Host::Master(0) })
     }
 
     pub(crate) fn run_for(&mut self, time: Duration) -> Verdict {

@@ -3,7 +3,10 @@
 //! A change of timing gives a seed another course, so each test names the marks that its job must hit. See
 //! [`reshuffle_marks`]. For a new test, put a `mark!` at the branch of the fix, where it makes a difference.
 
-use reshuffle_sim::long_waits::{PASS, read_on_after_a_wipe};
+use reshuffle_sim::{
+    limits::upgrade_after_one_side_is_lost,
+    long_waits::{PASS, read_on_after_a_wipe},
+};
 
 /// So many seeds are tried, from the test's own on, before the test asks for a new one.
 const NEIGHBOURS: u64 = 100;
@@ -35,6 +38,14 @@ fn after_a_wipe_an_early_read_does_not_wait_behind_other_fetches() {
 #[ignore = "a known issue"]
 fn after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought() {
     assert_eq!(read_on_after_a_wipe(2 * PASS).err(), None);
+}
+
+#[test]
+fn a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade() {
+    for is_forced in [true, false] {
+        let marks = upgrade_after_one_side_is_lost(is_forced).unwrap();
+        assert_eq!(marks.contains("a forced fork shows only after an upgrade"), is_forced);
+    }
 }
 
 macro_rules! situations {
@@ -123,8 +134,10 @@ situations! {
         13_430_002_394, "an operator vouches for an unnamed run that few folders have";
     a_master_is_not_held_to_a_proposal_that_it_has_refused:
         8_081_006_271, "a master refuses another's proposal";
-    a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade:
-        11_220_004_292, "a forced fork shows only after an upgrade";
+    a_launch_that_finds_only_an_older_record_serves_what_its_trainers_ask_for:
+        2_500_000_132,
+        "a launch goes on from a record that lacks the release last given",
+        "after a fork a worker serves an earlier serial than the lost line had reached";
     a_worker_that_is_added_back_asks_only_for_what_its_ranks_asked_last:
         308_179_001_642, "a removed worker's ranks have asked for another slice";
     a_removed_worker_keeps_the_slice_whose_epoch_its_ranks_ask_for_again:

@@ -95,7 +95,7 @@ struct Knowledge {
     asked_in_time: Vec<Release>,
     /// The record that made each release. Another line may have made one that is just the same.
     origins: Vec<(Release, BallotNumber)>,
-    /// After a fork: the last record and its ancestors.
+    /// The last record and its ancestors, after a fork or in a launch that lacks the release last given.
     forked_line: Option<Vec<BallotNumber>>,
     /// The release of the answer that is being checked, and its samples.
     served: (Option<Release>, Rc<[SampleId]>),
@@ -212,7 +212,13 @@ impl WorkerWatch {
             let line = || records.line(record.number).map(|entry| &entry.record);
             let origin = line().take_while(|it| it.payload.release == release).last();
             known.origins.extend(release.clone().zip(origin.map(|it| it.number)));
-            known.forked_line = may_have_forked.then(|| line().map(|it| it.number).collect());
+            // A launch has a history of its own, so going on from an older record is not known there as a fork.
+            let launch_went_back = self.origin_of_last_given.is_some_and(|given| {
+                given.launch < record.number.launch && line().all(|it| it.number != given)
+            });
+            mark!("a launch goes on from a record that lacks the release last given", launch_went_back);
+            known.forked_line =
+                (may_have_forked || launch_went_back).then(|| line().map(|it| it.number).collect());
         }
         let mut is_new_release = false;
         if let Some(release) = release {
