@@ -92,6 +92,7 @@ A reviewer who wrote none of these changes read every change to an existing test
 | `test_status_the_metrics_and_the_report_show_how_long_trainers_waited` | Totals include the waits since the last release. | As strict: the sums must still be equal. |
 | `test_a_wait_in_the_only_epoch_shows_while_it_lasts_and_after_the_job` | The text, which is rounded, may say 2.00 s. | As strict. The metrics must still be above 2. |
 | `test_drawn_training.py`, `test_drawn_streams.py`, `promise_check/torch_trainer.py`, `test_threads.py` | They also draw `threads`, or also read through `collate_buffer`. | The same judges, and the earlier draws are kept. Only a third of the draws now read with no threads, which is the default. |
+| `test_shares_that_prove_larger_than_their_files_are_given_back` | It looks for another line in the log. | As strict: the staged copies must still be gone. |
 | `scripted_worker.rs`, `memory_bucket.py` | One passes over the new `Reads` message, and the other caches its ETags by content. | The same. |
 
 ## Four seeds that still fail
