@@ -70,6 +70,7 @@ A reviewer who wrote none of these changes read every change to an existing test
 | `a_range_of_machines_starts_after_the_last_call_…` | A waiting spare gets a silent machine's place after 35 s, and no longer within 10. | Later by the new rule itself. It now also fails if that comes a second sooner. |
 | `assert_read_once` in `test_store_passes.py`, a new test | Under `--senders auto`, two probes a machine do not count as requests. | Looser by those requests. The limit on bytes is the same. |
 | `test_going_through_all_items_reads_each_file_once` | On 300 files it allows 9 repeats of late requests, where it allowed none. | Looser there, by the product's own limit. A new case of 60 files with as many rows still allows none, so a file that is always read twice fails both. |
+| `judge/worker.rs`, after seed 2500000132 | It compares no serials with a release of an earlier launch that is [not in the present line](#a-launch-that-goes-on-from-an-older-record). | **Weaker, for a sound reason:** serials of two lines cannot be compared. But it asks only whether the launch went back, and not whether a limit was passed. A launch that wrongly goes back is left to the judges of ballots, and no planted bug was run to show that they catch it. |
 
 ### Not declared by their authors
 
@@ -93,6 +94,8 @@ A reviewer who wrote none of these changes read every change to an existing test
 | `test_a_wait_in_the_only_epoch_shows_while_it_lasts_and_after_the_job` | The text, which is rounded, may say 2.00 s. | As strict. The metrics must still be above 2. |
 | `test_drawn_training.py`, `test_drawn_streams.py`, `promise_check/torch_trainer.py`, `test_threads.py` | They also draw `threads`, or also read through `collate_buffer`. | The same judges, and the earlier draws are kept. Only a third of the draws now read with no threads, which is the default. |
 | `test_shares_that_prove_larger_than_their_files_are_given_back` | It looks for another line in the log. | As strict: the staged copies must still be gone. |
+| `a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade` | A script replaces its seed. | As strict: the same mark and judges, with a control. The old seed still runs. |
+| `evicted_early` in `selftest.py` | Its records have an earlier release. | The same: each must still be named as the same breach. |
 | `scripted_worker.rs`, `memory_bucket.py` | One passes over the new `Reads` message, and the other caches its ETags by content. | The same. |
 
 ## Four seeds that still fail
