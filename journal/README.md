@@ -731,3 +731,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Tiles](tiles.md)
 - [Batches are read straight into their tensor](batches-in-place.md)
 - [A machine is lost while all ranks wait for an epoch](a-loss-while-all-ranks-wait.md)
+- [The checks after stores, lost machines, lanes and views](checks-after-stores-and-lost-machines.md)
