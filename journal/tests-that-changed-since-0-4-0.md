@@ -70,6 +70,7 @@ A reviewer who wrote none of these changes read every change to an existing test
 | `a_range_of_machines_starts_after_the_last_call_…` | A waiting spare gets a silent machine's place after 35 s, and no longer within 10. | Later by the new rule itself. It now also fails if that comes a second sooner. |
 | `assert_read_once` in `test_store_passes.py`, a new test | Under `--senders auto`, two probes a machine do not count as requests. | Looser by those requests. The limit on bytes is the same. |
 | `test_going_through_all_items_reads_each_file_once` | On 300 files it allows 9 repeats of late requests, where it allowed none. | Looser there, by the product's own limit. A new case of 60 files with as many rows still allows none, so a file that is always read twice fails both. |
+| `judge/worker.rs`, after seed 2500000132 | It compares no serials with a release of an earlier launch that is [not in the present line](#a-launch-that-goes-on-from-an-older-record). | **Weaker, for a sound reason:** serials of two lines cannot be compared. But it asks only whether the launch went back, and not whether a limit was passed. A launch that wrongly goes back is left to the judges of ballots, and no planted bug was run to show that they catch it. |
 
 ### Not declared by their authors
 
@@ -92,6 +93,9 @@ A reviewer who wrote none of these changes read every change to an existing test
 | `test_status_the_metrics_and_the_report_show_how_long_trainers_waited` | Totals include the waits since the last release. | As strict: the sums must still be equal. |
 | `test_a_wait_in_the_only_epoch_shows_while_it_lasts_and_after_the_job` | The text, which is rounded, may say 2.00 s. | As strict. The metrics must still be above 2. |
 | `test_drawn_training.py`, `test_drawn_streams.py`, `promise_check/torch_trainer.py`, `test_threads.py` | They also draw `threads`, or also read through `collate_buffer`. | The same judges, and the earlier draws are kept. Only a third of the draws now read with no threads, which is the default. |
+| `test_shares_that_prove_larger_than_their_files_are_given_back` | It looks for another line in the log. | As strict: the staged copies must still be gone. |
+| `a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade` | A script replaces its seed. | As strict: the same mark and judges, with a control. The old seed still runs. |
+| `evicted_early` in `selftest.py` | Its records have an earlier release. | The same: each must still be named as the same breach. |
 | `scripted_worker.rs`, `memory_bucket.py` | One passes over the new `Reads` message, and the other caches its ETags by content. | The same. |
 
 ## Four seeds that still fail
@@ -112,3 +116,20 @@ The same shortcut in `judge/votes.rs` could let a cold or late quorum pass witho
 **513480001326: a worker refuses a lease.** An addition is confirmed at 8.2. At 8.4 etcd is restored and all workers are wiped, which is the first limit, and the job goes on to epoch 8 without the addition.
 At 13.4 two disks are restored that have it. The master takes the addition back in at its old place, so the slice of the running epoch changes, and w2 refuses the old lease. Again the judge compares only the releases.
 This seed comes from the third sweep, and was not run at 0.4.0.
+
+## A launch that goes on from an older record
+
+A change to the worker's fetcher moved the simulation's timing, and seed 2500000132 failed: w1 served serial 1 although its trainers had been given serial 2. A developer who had not written that change replayed it.
+
+**Why the launch went back.** Launch 4 commits serial 2 (epoch 1), and w1 hands it over at 23.8. Launches 5 and 6 follow at 27.7 and 29.0, and by then all four workers have empty disks and m1 has an empty ledger.
+At 34.5, m0 is restored to a backup from before serial 2, and m2 to one from launch 1. No copy of serial 2 is left anywhere, so launch 6 goes on from the latest record that exists, which has serial 1.
+That is [the first limit](../docs/promises.md#where-that-ends): ledgers are restored and workers are wiped. The product is not at fault.
+
+**Why w1 served serial 1.** Its new trainer asked for epoch 0 at 41.05, while that was the last release that w1 knew as committed. Launch 6 then released epoch 1 as serial 2 again, and w1 answered the request that had come in time.
+The judge allows that if the trainers have had no later slice. It compared with the serial 2 of launch 4, whose line was lost. It already leaves out that comparison after a fork, but each launch has a history of its own, so this loss was not known as a fork.
+
+**The change, which accepts more.** `judge/worker.rs` also leaves out the comparison if the release last given was made by an earlier launch and is no ancestor of the worker's present record. The slice must still have been asked for while it was the last release.
+Whether a launch chose the right record is judged apart, in `judge/ballot.rs`, as before. Treating every new launch as a fork was rejected, since most launches keep the line and must be held to it. The seed stays in its sweep, and `situations.rs` names its situation.
+
+**A script replaces seed 11220004292,** which no longer reached "a forced fork shows only after an upgrade". One side of a partition is forced and then lost, and the other goes on after an upgrade with an ordinary quorum, so the forced ballot is the fork's only excuse.
+The mark and the judges are the same, and without the force the mark must not be hit. The script fails if the judge forgets at the upgrade that a ballot was forced, which was the original bug. The old seed still runs in `seeds_that_once_failed_pass`.
