@@ -1,7 +1,7 @@
 # Lanes
 
 **The problem.** Under `peers` a sample changed thread at each step: it was read by a task, sealed by the loop or a socket thread, opened by another, hashed by a task, and written by the write task.
-In between it waited in up to 100 MB of buffers. The aim was 1.5 times 0.4.0's rate with large samples, and twice with small ones. **That aim is missed:** the gain is 15% on ten cores, and next to none on four.
+In between it waited in up to 100 MB of buffers. The aim was 1.5 times 0.4.0's rate with large samples, and twice with small ones. **That aim is missed:** the gain is 15% on ten cores, and on four it was next to none in one series and 12 to 16% in [a later one](#measured-again).
 
 ## Two machines disagreed
 
@@ -56,6 +56,22 @@ The 4.3 was the machine's first run, with cold memory. Each variant below is one
 **So landing is the whole gain in rate.** Steps 1 and 2 were also built apart, but on the busy Xeon the noise was larger than either. Together they cut the loop's own CPU from 0.97 to 0.35 s a GB at 1 MB, and from 2.5 to 1.8 at 4 KB.
 
 **No limit binds,** so none was raised. Before landing, on ten cores, eight owners, a window of 32 MiB, a backlog of 96 MiB and twice the checks together took 14.7 Gbit/s to 15.7 (`b12c6f82`, one run each).
+
+## Measured again
+
+`reshuffle-roofline --rows worker_between_peers --sizes 4KB,110KB,1MB --seconds 1.5 --corpus 1GB --cores 4` ran at `ad71a188` and with 0.4.0 in turn, on a quiet machine of 32 cores.
+That commit also has tiles and the shorter turn, so the gains are not those of lanes alone. Cells are as above, and ratios are those of the medians.
+
+| | 0.4.0 | `ad71a188` | ratio | aim | share of the bare loop | memory, MB |
+|---|---|---|---|---|---|---|
+| 1 MB | 8.1 (3.43), 9.0 (3.11), 9.2 (3.01) | 8.6 (3.20), 10.4 (2.61), 10.5 (2.59) | 1.16 | 1.5 | 0.69, 0.74, 0.68 | 110 to 101 |
+| 110 KB | 7.3 (3.73), 8.1 (3.34), 9.3 (2.93) | 7.8 (3.45), 9.1 (2.95), 9.7 (2.75) | 1.12 | 1.5 | 0.66, 0.61, 0.65 | 158 to 108 |
+| 4 KB | 2.4 (8.26), 2.6 (7.36), 3.1 (6.40) | 3.0 (6.79), 3.2 (6.04), 3.3 (6.20) | 1.23 | 2 | 0.25, 0.24, 0.24 | 207 to 190 |
+
+The new code won every pair. But both sides got faster from run to run, so the ranges overlap, and at 110 KB the gain is within 0.4.0's range.
+
+On another such machine, three runs at `1aa6a367` gave 10.1 to 10.8 Gbit/s at 1 MB, 9.1 to 9.8 at 110 KB, and 3.4 to 4.0 at 4 KB. At 500 B they gave 0.6 Gbit/s for 22 to 24 CPU seconds a GB, which is 0.04 to 0.05 of the bare loop.
+0.4.0's program refuses sizes under 1 KB, so there is no ratio for 500 B.
 
 ## The bare loops
 

@@ -33,9 +33,34 @@ Samples of 4 KB in slices of 48 MB, on a quiet machine of 32 cores, **one run ea
 
 The lone trainer's rate is noisy: the third and fifth rows have the same layout.
 
-Against 0.4.0 there is only one pair of runs so far, with 16 workers and slices of 32 MB on three cores of a shared machine. At 4 KB the epoch went from 79 to 142 MB/s, its CPU from 19.4 to 14.9 s/GB, a lone
-trainer from 47 to 132 MB/s, and the bytes written from 1.06 to 1.03. That is short of the aims of 4 times for the epoch and 8 for a trainer. With 64 workers 0.4.0 did not finish within the minute that it was given.
-500 B, long samples and a warm cache on a disk are not measured.
+## Against 0.4.0
+
+`cold_epoch.py --sizes SIZE --slice-mb SLICE` ran with its other defaults, at `1aa6a367` and with 0.4.0 in turn, three times each, on a quiet machine of 32 cores. This compares whole releases, so it includes read-ahead and lanes.
+Only the first two sizes have tiles. The slices are small so that the runs would be short. Rates are in MB/s, in the order of the runs, and ratios are those of the medians.
+
+| sample, slice | epoch, 0.4.0 | now | ratio | aim | a lone trainer, 0.4.0 | now | ratio | aim |
+|---|---|---|---|---|---|---|---|---|
+| 500 B, 9 MB | 38, 43, 73 | 130, 124, 131 | 3.0 | 6 | 6, 6, 5 | 87, 76, 81 | about 14 | 15 |
+| 4 KB, 12 MB | 111, 134, 89 | 408, 304, 244 | 2.7 | 4 | 41, 54, 39 | 221, 229, 191 | 5.4 | 8 |
+| 110 KB, 24 MB | 635, 664, 623 | 705, 700, 748 | 1.11 | 1.3 | 323, 321, 272 | 703, 535, 569 | 1.8 | 1.5 |
+| 1 MB, 24 MB | 895, 903, 837 | 758, 735, 641 | **0.82** | 1 | 701, 776, 762 | 1,064, 994, 895 | 1.3 | 1.5 |
+
+These are the medians of the same runs, with 0.4.0's first.
+
+| sample | CPU, s/GB | bytes written | bytes read | reads a MB |
+|---|---|---|---|---|
+| 500 B | 130 to 93 | 1.68 to 1.64 | 13.9 to 4.7 | 1,056 to 344 |
+| 4 KB | 58 to 28 | 1.05 to 1.09 | 6.3 to 1.2 | 493 to 125 |
+| 110 KB | 16.8 to 15.3 | 0.98 to 0.91 | 2.6 to 2.5 | 28 to 22 |
+| 1 MB | 7.3 to 6.9 | 0.93 to 1.00 | 2.6 to 3.1 | 4 to 6 |
+
+- **Only one of the eight aims is met,** that of a lone trainer at 110 KB. The aim of under 1.5 bytes written is missed at 500 B, and at 4 KB 0.4.0 meets it too in this job.
+- **At 1 MB the epoch is slower than 0.4.0's in every run.** The CPU is about the same, but the disk reads a fifth more. A guess is that pages which were read ahead leave a cache of 6 MB before they are used. That was not tested.
+- The timed epoch lasts only 2 to 15 s, and the 64 helpers that limit the caches share the cores. 0.4.0's trainer at 500 B is printed with one digit, so that ratio is between 12 and 15.
+- An earlier run at 500 B had hit a limit of 35 s. Here none hung: a whole run took 19 to 20 s, and 41 to 43 s with 0.4.0.
+- At 4 KB the table before this one had 550 MB/s, with slices of 48 MB. So the gain may grow with the slice, but no three runs in turn show that. A warm cache on a disk is not measured.
+
+An earlier pair of runs at 4 KB had 16 workers and slices of 32 MB, on three cores of a shared machine. The epoch went from 79 to 142 MB/s, and a lone trainer from 47 to 132 MB/s.
 
 ## What failed
 
