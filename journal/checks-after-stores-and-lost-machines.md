@@ -32,6 +32,19 @@ Seen once, and not followed up: a source of tars that is added to a running job 
 Twenty-one jobs under power cuts, failed writes, changed budgets and drops, on ext4, XFS, btrfs, tmpfs and ramfs, showed no loss, wrong byte, excess over the budget or leftover of a dropped sample. Stores of 0.4.0 opened whole.
 Both checkers of promises were clean in 10 jobs at `6a8b7eb9`. Real memory pressure was not tried.
 
+## The last fixes
+
+Both checkers of promises were clean in 11 jobs at `5f4f87d0`. A second run of churn, at `5bcc27d9`, had 79 faults in 59 epochs, and again each sample was committed once an epoch. Three stalls took over 10 s: 85 s after a displaced machine
+had joined the group, 39 s with most machines cut off, and 10 s after a partition had healed.
+
+## A sweep
+
+At `5f4f87d0`, 500 new seeds of each kind ran from the offset 240000000. Two failed.
+
+- **15240000301 showed a loosened quorum.** An eviction on the trainers' word was left open as two voters were wiped. The ballot that repeated it passed by a late quorum after 3.6 s of silence, and not after `--evict-after`. No record was lost.
+  The first rule had asked for the wait only in the ballot that *proposes* an early eviction. Now no ballot counts a member as excused while its eviction is uncommitted, which is simpler, and is how the judge states it.
+- **16240000286** told a machine to leave though four of seven disks were dead. Two of those workers had their slices, and had not noticed. That is a known issue.
+
 ## Threads and views
 
 No batch, state or resume differed with threads. Two ways let a blocked key through, and both are closed: a byte-order mark inside joined lists, and an empty `RESHUFFLE_VIEW`.

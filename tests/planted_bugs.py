@@ -268,7 +268,7 @@ BUGS = {
         (EVICTION, "slot.incarnation.is_some()", "slot.incarnation.is_some() || true"),
     ],
     "take a late quorum for a member that is left out": [
-        ("master/src/motions.rs", "=> &self.director.roster().members,", "=> &decisions.roster.members,"),
+        (EVICTION, " && !proposed.is_evicted(name)", ""),
     ],
     "wait for a member that is left out by trainers that validate first": [
         (

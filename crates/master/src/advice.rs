@@ -28,7 +28,7 @@ impl Master {
     /// Whether only a late quorum is left to hope for, and the time for it has come.
     fn is_late(&self, now: Time) -> bool {
         !self.council.has_warm_quorum()
-            && self.director.are_the_absent_overdue(now, &self.latest_roster().members, &self.council)
+            && self.director.are_the_absent_overdue(now, self.latest_roster(), &self.council)
     }
 
     pub(crate) fn work_out_standing(&self, now: Time) -> Standing {

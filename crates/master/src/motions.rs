@@ -159,12 +159,7 @@ impl Master {
             false => roster::catching_up(decided, complete),
         };
         let motion = |purpose, decisions: Decisions, word: Option<Word>| {
-            // The trainers' word is no reason for a late quorum. Only `--evict-after` or an operator ends that wait.
-            let awaited = match purpose {
-                Purpose::Eviction { is_early: true } => &self.director.roster().members,
-                _ => &decisions.roster.members,
-            };
-            let is_late = self.director.are_the_absent_overdue(now, awaited, &self.council);
+            let is_late = self.director.are_the_absent_overdue(now, &decisions.roster, &self.council);
             let quorum = self.council.quorum_for(&decisions.roster.members, is_late, word.as_ref())?;
             Some((purpose, Motion { decisions, word, quorum, needs_every_member: false }))
         };

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use reshuffle_node::{LinkId, Time, master_link::SETTLED_AFTER, names::some_of};
 use reshuffle_plan::Membership;
-use reshuffle_wire::cadence::Cadence;
+use reshuffle_wire::{cadence::Cadence, roster::Roster};
 
 use super::{
     Director,
@@ -133,13 +133,14 @@ impl Director {
         start..start + lasts
     }
 
-    /// Whether each member that is to stay among these is present, or overdue. After this master's own pause a member
-    /// may count as live though ballots find it silent, so the council says who is present.
-    pub fn are_the_absent_overdue(&self, now: Time, staying: &Membership, council: &Council) -> bool {
+    /// Whether each member is present, overdue, or removed from the `proposed` roster by an operator. An eviction that has
+    /// yet to be committed excuses no absence, since the trainers' word is no reason for a late quorum. After this master's
+    /// own pause a member may count as live though ballots find it silent, so the council says who is present.
+    pub fn are_the_absent_overdue(&self, now: Time, proposed: &Roster, council: &Council) -> bool {
         self.members().all(|(name, slot)| {
             slot.is_live(now) && council.is_present(name)
                 || self.eviction.is_overdue(now, slot)
-                || !staying.contains(name)
+                || !proposed.members.contains(name) && !proposed.is_evicted(name)
         })
     }
 
