@@ -133,3 +133,8 @@ Whether a launch chose the right record is judged apart, in `judge/ballot.rs`, a
 
 **A script replaces seed 11220004292,** which no longer reached "a forced fork shows only after an upgrade". One side of a partition is forced and then lost, and the other goes on after an upgrade with an ordinary quorum, so the forced ballot is the fork's only excuse.
 The mark and the judges are the same, and without the force the mark must not be hit. The script fails if the judge forgets at the upgrade that a ballot was forced, which was the original bug. The old seed still runs in `seeds_that_once_failed_pass`.
+
+## A wait for a count that passes
+
+`test_an_automatic_sender_that_withdraws_keeps_no_copy_that_a_drop_would_miss` failed once in CI. It held back one file of a sender's share until exactly two others were mirrored, but that share has four files.
+If the third was mirrored between two looks, the wait never ended. The launch then rightly went on without that sender, whose read had never been refused. The test now waits for all three, which is a state that lasts.

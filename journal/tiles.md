@@ -21,7 +21,7 @@ Column 0 has the samples that stay, so that they do not pin the room of the othe
 
 ## What each part gave
 
-Samples of 4 KB in slices of 48 MB, on a quiet machine of 32 cores, **one run each**, with the switches of `a6aac05f`. The device's figures are for each byte or MB trained.
+Samples of 4 KB in slices of 48 MB, on a quiet machine of 32 cores, **one run each**, with a build that had a switch for each part. That build was never merged, and its commit is lost. The device's figures are for each byte or MB trained.
 
 | | epoch, MB/s | CPU, s/GB | a lone trainer, MB/s | bytes written | bytes read | reads a MB |
 |---|---|---|---|---|---|---|

@@ -320,14 +320,16 @@ def test_an_object_that_changes_before_it_is_mirrored_is_named_and_waited_for(jo
 
 
 def test_an_automatic_sender_that_withdraws_keeps_no_copy_that_a_drop_would_miss(job):
-    def fail_once_two_are_mirrored(request):
+    """The third sender's share has four files."""
+
+    def fail_once_the_others_are_mirrored(request):
         if is_from("c", request) and request.path.endswith("/2.tar") and "Range" in request.headers:
-            wait_until(lambda: len(job.mirrors("c")) == 2 or has_failed.is_set(), "its others are mirrored")
+            wait_until(lambda: len(job.mirrors("c")) == 3 or has_failed.is_set(), "its others are mirrored")
             has_failed.set()
             return 403, b"", {}
         return None
 
-    has_failed, job.store.answer = threading.Event(), fail_once_two_are_mirrored
+    has_failed, job.store.answer = threading.Event(), fail_once_the_others_are_mirrored
     job.launch("--senders", "auto")
     job.train(0)
     assert has_failed.is_set()
