@@ -26,6 +26,10 @@ impl<T: Copy> SampleTable<T> {
         Self { rows: sorted.iter().map(|&(sample, value)| (sample.0 as u32, value)).collect(), starts, shift }
     }
 
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
     pub fn get(&self, sample: SampleId) -> impl Iterator<Item = T> {
         let (bucket, low) = (self.bucket(sample.0 >> self.shift), sample.0 as u32);
         let from = &bucket[bucket.partition_point(|row| row.0 < low)..];

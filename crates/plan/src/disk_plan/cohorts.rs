@@ -47,7 +47,7 @@ impl Departure {
     /// Trainers read ahead by so many equal bands of a slice's positions.
     pub const BANDS: usize = 16;
 
-    /// The tile of the samples in one band that go to the workers of one column. Column 0 is for samples that stay.
+    /// The tile of the samples in one band that go to the workers of one column. Samples that stay have columns of their own.
     pub fn tile_at(column: usize, band: usize) -> u16 {
         (1 + column * Self::BANDS + band) as u16
     }

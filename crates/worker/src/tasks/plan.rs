@@ -323,8 +323,8 @@ impl PlanTask {
         let ComingSlice { portion, members, plan, .. } = coming;
         let (next, us) = (portion.epoch.checked_add(1)?, members.index_of(&self.worker)?);
         let layout = self.planner.layout_for(&self.spec, members);
-        let owners = layout.keepers(next, Leg::END, &Vec::from_iter(plan.ascending()));
-        share.tiles = tiling.tiles(&plan.positions, &owners, us, members.count());
+        let owners_after = |stay, samples: &_| layout.keepers(next.saturating_add(stay), Leg::END, samples);
+        share.tiles = tiling.tiles(&plan.positions, us, members.count(), owners_after);
         for source in sources {
             tiling.sort_by_band(&mut source.samples, &plan.positions, plan.samples.len());
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reshuffle_plan::{Departure, SchemeKind};
+use reshuffle_plan::{Departure, Leg, SchemeKind};
 
 use super::*;
 
@@ -16,16 +16,20 @@ fn a_tile_has_one_band_of_positions_and_the_samples_of_consecutive_callers() {
         let spec = JobSpec::of_sizes(scheme, 1.0, SizeProfile::of(3000 * workers as u64, |_| 4000));
         let mut layout = reshuffle_plan::layout(&spec, &members);
         // We are the first member, so the last one is our first caller.
-        let mut turn_of = BTreeMap::new();
-        for owner in 0..workers {
-            turn_of.extend(
-                layout.slice(1, owner as u32).into_iter().map(|it| (it, (workers - owner) % workers)),
-            );
-        }
-        let column = |turn: usize| if workers == 4 { turn } else { turn.div_ceil(2) };
         let slice = layout.slice(0, 0);
-        let tile = |(position, sample): (usize, &SampleId)| {
-            (*sample, Departure::tile_at(column(turn_of[sample]), position * 16 / slice.len()))
+        let owners = Vec::from_iter((1..=6).map(|epoch| layout.keepers(epoch, Leg::END, &slice)));
+        let stay_of = |position: usize| owners.iter().take_while(|it| it[position] == Some(0)).count();
+        // So many epochs on, few enough still stay.
+        let is_few = |stay: &usize| (0..slice.len()).filter(|&it| stay_of(it) >= *stay).count() <= 3000 / 256;
+        let longest_stay = (2..).find(is_few).unwrap();
+        let tile = |(position, &sample): (usize, &SampleId)| {
+            let turn = workers - owners[0][position].unwrap() as usize;
+            let column = match stay_of(position) {
+                0 if workers == 4 => turn,
+                0 => turn.div_ceil(2),
+                stay => 16 * stay.min(longest_stay),
+            };
+            (sample, Departure::tile_at(column, position * 16 / slice.len()))
         };
         let expected = BTreeMap::from_iter(slice.iter().enumerate().map(tile));
         let share = plan_for(&spec, &members, (0.into(), Stream::Owners), Vec::new()).share.unwrap();
