@@ -1,6 +1,7 @@
 //! Which slots of the index file are taken. Pure: [`index_file`](crate::index_file) reads and writes them.
 //!
 //! The records of a cohort lie side by side as its samples do, so that they dirty few pages and leave few holes.
+//! Trainers never read them, so all bands of a column of tiles are one cohort here.
 
 use std::{collections::BTreeMap, mem, ops::Range};
 
@@ -20,6 +21,10 @@ const ALL_RUNS_DIVISOR: u64 = 32;
 const MAX_RECORD_BYTES_IN_A_RUN: u64 = 256;
 /// A few second records, with which a data file can be cut back until there is room for more.
 const FOR_MOVES_BYTES: u64 = 512;
+/// A hole with room for so many records is used as a run, if there is none of a run's full length.
+const LEAST_RECORDS_A_RUN: u64 = 16;
+/// Freed slots that lie end to end are erased as one, of up to this length.
+const MOST_ERASED_BYTES: u64 = 32 << 10;
 const MAX_FILE_BYTES: u64 = u32::MAX as u64 * CELL_BYTES;
 
 #[derive(Debug)]
@@ -64,7 +69,7 @@ impl Index {
         if cohort == Cohort::OF_ONE.departure || len > MAX_RECORD_BYTES_IN_A_RUN {
             return self.take_anywhere(len);
         }
-        self.take_or_grow(len, |index| index.take_from_run(len, cohort))
+        self.take_or_grow(len, |index| index.take_from_run(len, cohort.of_its_column()))
     }
 
     /// The hole that fits best, if one does.
@@ -86,8 +91,14 @@ impl Index {
         self.take_or_grow(len, |index| Some(index.take_at(index.space.used_end(), len)?.offset()))
     }
 
-    pub fn free_all(&mut self, slots: &[Slot]) {
-        self.to_erase.extend(slots);
+    pub fn free_all(&mut self, mut slots: Vec<Slot>) {
+        slots.sort_unstable_by_key(|slot| slot.start);
+        slots.dedup_by(|next, slot| {
+            let joins = slot.end() == next.offset() && slot.len() + next.len() <= MOST_ERASED_BYTES;
+            slot.cells += if joins { next.cells } else { 0 };
+            joins
+        });
+        self.to_erase.extend(&slots);
         self.space.free_each(slots.iter().map(|slot| (slot.offset(), slot.len())).collect());
     }
 
@@ -131,8 +142,9 @@ impl Index {
             *run = 0..0;
             let records = ((self.space.end() / runs_a_file).min(GROWTH_BYTES) / len).max(1);
             // Records differ in length, so lesser holes go by best fit, or they would all end as scraps.
-            let mut take = |len| self.space.take_whole(len).map(|offset| offset..offset + len);
-            *run = take(records * len).or_else(|| take(len))?;
+            let fitting = self.space.largest_hole() / len;
+            let bytes = len * if fitting >= records.min(LEAST_RECORDS_A_RUN) { records.min(fitting) } else { 1 };
+            *run = self.space.take_whole(bytes).map(|offset| offset..offset + bytes)?;
         }
         run.start += len;
         Some(run.start - len)

@@ -97,7 +97,7 @@ pub(crate) fn write(disk: &dyn Disk, to_erase: &[Slot], records: &[(Slot, IndexR
     };
     let writes = records.iter().map(|(slot, record)| (*slot, Some(record)));
     let mut edits: Vec<Edit> = to_erase.iter().filter_map(clipped).chain(writes).collect();
-    edits.sort_unstable_by_key(|&(slot, _)| slot);
+    edits.sort_unstable_by_key(|&(slot, _)| slot.start);
     let mut rest = &edits[..];
     while !rest.is_empty() {
         let (run, later) = rest.split_at(run_len(rest));
@@ -145,15 +145,16 @@ fn run_len(edits: &[Edit]) -> usize {
 /// The records between the edits are rewritten with the bytes they have, so a torn write cannot hurt them.
 fn write_run(disk: &dyn Disk, run: &[Edit]) -> io::Result<()> {
     let start = run[0].0.offset();
-    let end = run.iter().map(|(slot, _)| slot.end()).fold(start, u64::max);
+    let further = |(end, has_gaps), (slot, _): &Edit| (slot.end().max(end), has_gaps || slot.offset() > end);
+    let (end, has_gaps) = run.iter().fold((start, false), further);
     let mut bytes = vec![0; (end - start) as usize];
-    if run.len() > 1 && read_padded(disk, File::Index, start, &mut bytes).is_err() {
+    if has_gaps && read_padded(disk, File::Index, start, &mut bytes).is_err() {
         // One by one they need no read. Erasures go first, since a record may have taken an erased one's place.
         let (erasures, records): (Vec<_>, Vec<_>) = run.iter().partition(|(_, record)| record.is_none());
         return erasures.into_iter().chain(records).try_for_each(|&edit| write_run(disk, &[edit]));
     }
     let range = |slot: &Slot| (slot.offset() - start) as usize..(slot.end() - start) as usize;
-    for (slot, _) in run {
+    for (slot, _) in run.iter().filter(|_| has_gaps) {
         bytes[range(slot)].fill(0);
     }
     for (slot, record) in run {

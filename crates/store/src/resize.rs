@@ -230,7 +230,7 @@ impl Store {
             return is_held.then_some(sample);
         }
         let old = self.held.remove(sample).expect("it is held");
-        self.index.free_all(&[old.slot]);
+        self.index.free_all(vec![old.slot]);
         for (from, holes) in &done.copies {
             assert!(from + total_len(holes) <= data_bytes, "a sample was cut off before it had moved");
             self.space.free(*from, total_len(holes));
@@ -240,7 +240,7 @@ impl Store {
     }
 
     fn free_new_copy(&mut self, undone: &Move) {
-        self.index.free_all(&[undone.new.slot]);
+        self.index.free_all(vec![undone.new.slot]);
         for (_, holes) in &undone.copies {
             self.space.free_all(holes);
         }

@@ -72,6 +72,10 @@ impl Space {
         self.len_by_offset.iter().map(|(&offset, &len)| (offset, len))
     }
 
+    pub fn largest_hole(&self) -> u64 {
+        self.by_len.last().map_or(0, |&(len, _)| len)
+    }
+
     /// Where the first hole from `offset` on begins.
     pub fn next_hole(&self, offset: u64) -> Option<u64> {
         self.len_by_offset.range(offset..).next().map(|(&offset, _)| offset)
@@ -101,7 +105,7 @@ impl Space {
 
     /// Takes `len` bytes in one piece, or else all of the largest hole.
     pub fn take_most(&mut self, len: u64) -> Option<Range<u64>> {
-        let len = len.min(self.by_len.last()?.0);
+        let len = len.min(self.largest_hole());
         self.take_whole(len).map(|offset| offset..offset + len)
     }
 

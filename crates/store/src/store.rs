@@ -321,7 +321,7 @@ impl Store {
         }
         freed.extend(samples.iter().filter_map(|it| self.drafts.remove(it)).flat_map(|draft| draft.extents));
         self.space.free_each(freed);
-        self.index.free_all(&slots);
+        self.index.free_all(slots);
     }
 
     /// The samples that the next write completes, and where each begins in the data file. Some may have gone since.

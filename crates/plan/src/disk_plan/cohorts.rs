@@ -12,7 +12,7 @@ use crate::{Holding, LastUse, SEGMENTS};
 const ENDS_PERCENT: [u32; 3] = [45, 72, 88];
 
 /// When a cohort leaves, counted from the epoch that it comes for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Departure {
     /// On the way to the epoch that is this much later.
     pub epochs: u16,
@@ -50,6 +50,11 @@ impl Departure {
     /// The tile of the samples in one band that go to the workers of one column. Samples that stay have columns of their own.
     pub fn tile_at(column: usize, band: usize) -> u16 {
         (1 + column * Self::BANDS + band) as u16
+    }
+
+    /// The same for all bands of a column.
+    pub fn of_its_column(self) -> Self {
+        Self { tile: self.tile - self.tile.saturating_sub(1) % Self::BANDS as u16, ..self }
     }
 
     /// For one that goes once it has been trained on.
