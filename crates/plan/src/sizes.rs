@@ -256,7 +256,11 @@ impl SizeProfile {
     /// The mean size of the sample's run, which without compression is within a sixteenth of its own.
     pub fn estimate(&self, record: impl Into<RecordId>) -> u64 {
         let (runs, sample) = self.split_of(record.into().greatest_sample());
-        bytes_before(runs, sample.saturating_add(1)) - bytes_before(runs, sample)
+        let index = runs.partition_point(|run| run.end <= sample);
+        match runs.get(index) {
+            Some(run) if run.smallest == run.largest => run.largest,
+            _ => bytes_before_in(runs, index, sample.saturating_add(1)) - bytes_before_in(runs, index, sample),
+        }
     }
 
     /// The runs of the sample's split, and its number there.
@@ -336,7 +340,11 @@ fn run_before(runs: &[Run], index: usize) -> Run {
 }
 
 fn bytes_before(runs: &[Run], sample: u64) -> u64 {
-    let index = runs.partition_point(|run| run.end <= sample);
+    bytes_before_in(runs, runs.partition_point(|run| run.end <= sample), sample)
+}
+
+/// The sample is in the run with this index, or just behind it.
+fn bytes_before_in(runs: &[Run], index: usize, sample: u64) -> u64 {
     let before = run_before(runs, index);
     let Some(run) = runs.get(index) else { return before.bytes_to_end };
     let bytes = u128::from(run.bytes_to_end - before.bytes_to_end) * u128::from(sample - before.end);

@@ -3,7 +3,7 @@
 
 use std::{hash::BuildHasher, num::NonZeroU32, sync::mpsc};
 
-use hashbrown::HashTable;
+use hashbrown::{HashTable, hash_table::Entry};
 use reshuffle_plan::{RecordId, sort_long_by_key};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -212,7 +212,6 @@ impl Holdings {
 
     pub fn insert(&mut self, held: Held) {
         let Held { sample, copy, slot, extents, key_bytes, saving, is_recovered, verified_in, .. } = held;
-        assert!(self.row_number(sample).is_none(), "sample {sample} is held twice");
         let (offset, size) = extents.first().copied().unwrap_or_default();
         let is_regular = extents.len() <= 1
             && size >> SIZE_BITS == 0
@@ -232,7 +231,12 @@ impl Holdings {
             | if is_recovered { IS_RECOVERED } else { 0 };
         let extent = offset << SIZE_BITS | size;
         self.rows.push(Row { sample, bits, extent, first_cell: slot.start, verified_in });
-        self.list_row(self.rows.len() - 1);
+        let (rows, number) = (&self.rows, u32::try_from(self.rows.len() - 1).expect("no memory holds so many rows"));
+        let sample_in = |&number: &u32| rows[number as usize].sample;
+        match self.row_numbers.entry(hash_of(sample), |it| sample_in(it) == sample, |it| hash_of(sample_in(it))) {
+            Entry::Vacant(vacant) => _ = vacant.insert(number),
+            Entry::Occupied(_) => panic!("sample {sample} is held twice"),
+        }
         self.unverified += usize::from(verified_in.is_none());
         self.key_bytes += u64::from(key_bytes);
         let stored_bytes = u64::from(key_bytes) - saving.bytes();

@@ -3,9 +3,10 @@
 //! The records of a cohort lie side by side as its samples do, so that they dirty few pages and leave few holes.
 //! Trainers never read them, so all bands of a column of tiles are one cohort here.
 
-use std::{collections::BTreeMap, mem, ops::Range};
+use std::{mem, ops::Range};
 
 use reshuffle_plan::{Cohort, Departure};
+use rustc_hash::FxHashMap;
 
 use crate::{
     record::{CELL_BYTES, Slot},
@@ -32,7 +33,7 @@ pub(crate) struct Index {
     /// May reach beyond the file's end, until the next write.
     pub space: Space,
     /// What is left of the room set aside for each cohort. In `space` it counts as taken.
-    cohort_runs: BTreeMap<Departure, Range<u64>>,
+    cohort_runs: FxHashMap<Departure, Range<u64>>,
     /// Set aside likewise, so that new samples never take the last room in a file that cannot grow.
     for_moves: Option<u64>,
     /// Freed, but still to be zeroed on disk. The next write does that before it uses any of them.
@@ -47,7 +48,7 @@ impl Index {
         let len = file_bytes.min(MAX_FILE_BYTES);
         Self {
             space: Space::new(len - len % CELL_BYTES),
-            cohort_runs: BTreeMap::new(),
+            cohort_runs: FxHashMap::default(),
             for_moves: None,
             to_erase: Vec::new(),
             extend_to: None,

@@ -203,6 +203,12 @@ impl Store {
         self.space.used() - self.runs.unused_bytes() - self.lent_bytes
     }
 
+    /// Whether so many bytes can be put with no lent room taken back.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        // That needs no sum over the runs.
+        bytes <= self.space.end() - self.space.used() || bytes <= self.free_bytes()
+    }
+
     /// The length of the index, once all that is placed has been written.
     pub fn index_bytes(&self) -> u64 {
         self.index.space.end()
@@ -520,13 +526,13 @@ impl Store {
     fn allocate(&mut self, label: &RecordLabel, cohort: Cohort) -> Result<Extents, Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
         self.remove_any_copy_of(label.record);
-        if label.size > self.free_bytes() && self.lent_bytes > 0 {
+        if self.lent_bytes > 0 && !self.has_room(label.size) {
             self.recall_unused_room();
-            if label.size > self.free_bytes() {
+            if !self.has_room(label.size) {
                 self.recall_all_room();
             }
         }
-        if label.size > self.free_bytes() {
+        if !self.has_room(label.size) {
             return Err(Rejected::NoRoom);
         }
         Ok(self.runs.take(&mut self.space, label.size, cohort))

@@ -40,6 +40,7 @@ impl Accounts {
         self.entries.get(record).map(|entry| entry.unpack())
     }
 
+    #[inline]
     pub fn is(&self, record: RecordId, test: impl FnOnce(&Entry) -> bool) -> bool {
         self.get(record).is_some_and(|entry| test(&entry))
     }
@@ -49,6 +50,7 @@ impl Accounts {
         self.entries[row].unpack()
     }
 
+    #[inline]
     pub fn row_of(&self, record: RecordId) -> Option<Row> {
         self.entries.row_of(record)
     }
@@ -113,6 +115,7 @@ impl Accounts {
     }
 
     /// Absent if the record is not tracked.
+    #[inline]
     pub fn update<T>(&mut self, record: RecordId, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
         Some(self.update_row(self.row_of(record)?, change))
     }
@@ -125,27 +128,33 @@ impl Accounts {
         }
     }
 
+    /// Inlined, so that the compiler leaves out the sums which this `change` cannot touch.
+    #[inline(always)]
     pub fn update_row<T>(&mut self, row: Row, change: impl FnOnce(&mut Entry) -> T) -> T {
-        let (record, before) = (self.record_in(row), self.at(row));
+        let before = self.at(row);
         let mut after = before;
         let outcome = change(&mut after);
-        if after == before {
-            return outcome;
-        }
+        after.size = after.size.min(PackedEntry::MOST_SIZE);
         self.entries[row] = after.into();
-        let after = self.at(row);
         self.totals.replace(&before, &after);
         if after.held && (!before.held || (before.worth(), before.pinned) != (after.worth(), after.pinned)) {
             if after.worth() == Place::None {
-                self.spent.push(record);
+                self.spent.push(self.record_in(row));
             }
-            for (victims, claim) in self.victims.iter_mut().zip(Claim::ALL) {
-                if let Some(victims) = victims {
-                    victims.push(Class::of(&after, claim), record);
-                }
+            if self.victims.iter().any(Option::is_some) {
+                self.list_as_victim(row);
             }
         }
         outcome
+    }
+
+    fn list_as_victim(&mut self, row: Row) {
+        let (record, entry) = (self.record_in(row), self.at(row));
+        for (victims, claim) in self.victims.iter_mut().zip(Claim::ALL) {
+            if let Some(victims) = victims {
+                victims.push(Class::of(&entry, claim), record);
+            }
+        }
     }
 
     /// Lists anew all that is held and of no use.

@@ -3,7 +3,7 @@
 //! A disk that is nearly full can be written in long runs only if it is freed in long runs, so such
 //! samples should lie side by side. The scheme knows when each will go before it has come.
 
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 
 use crate::{Holding, LastUse, SEGMENTS};
 
@@ -35,7 +35,7 @@ impl Cohort {
 }
 
 pub(super) struct Cohorts {
-    bytes_to_come: BTreeMap<Departure, u64>,
+    bytes_to_come: FxHashMap<Departure, u64>,
     ends_passed: usize,
 }
 
@@ -74,7 +74,7 @@ impl Departure {
 impl Cohorts {
     /// From the departure and the estimated size of each sample that is to come.
     pub fn of(samples: impl Iterator<Item = (Departure, u64)>) -> Self {
-        let mut bytes_to_come = BTreeMap::new();
+        let mut bytes_to_come = FxHashMap::default();
         for (departure, bytes) in samples {
             *bytes_to_come.entry(departure).or_default() += bytes;
         }

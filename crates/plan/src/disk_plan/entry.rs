@@ -81,6 +81,7 @@ impl Entry {
         }
     }
 
+    #[inline(always)]
     pub fn worth(&self) -> Place {
         match self {
             Self { pinned: true, .. } | Self { place: Place::Validation, .. } => Place::Slice,
@@ -98,30 +99,36 @@ impl Entry {
     }
 
     /// The stream will not bring it, so it must be asked for plain.
+    #[inline(always)]
     pub fn is_fetched(&self) -> bool {
         !self.held && !self.awaited && (self.place <= Place::Slice || self.restore)
     }
 
     /// So must what trainers wait for.
+    #[inline(always)]
     pub fn is_to_fetch(&self) -> bool {
         self.is_fetched() || (self.pinned && !self.held)
     }
 
     /// It is idle, or spent.
+    #[inline(always)]
     pub fn is_dispensable(&self) -> bool {
         self.held && self.worth() >= Place::Kept
     }
 
+    #[inline(always)]
     pub fn is_spent(&self) -> bool {
         self.held && self.worth() == Place::None
     }
 
     /// Only trainers, or its next owner, keep it on the disk.
+    #[inline(always)]
     pub fn is_outgoing(&self) -> bool {
         self.held && (self.place == Place::Owed || (self.pinned && self.place >= Place::Kept))
     }
 
     /// It takes room that it would give up for nothing.
+    #[inline(always)]
     pub fn is_idle(&self) -> bool {
         self.held && matches!(self.worth(), Place::Kept | Place::HandedOver | Place::Keepsake)
     }

@@ -44,9 +44,11 @@ impl DiskPlan {
         self.exchange.earlier_receipts = shared.map(|owners| (owners[0].into(), owners.len() - 1)).collect();
         let placed = owed.iter().map(|&it| (it, Place::Owed)).chain(kept.iter().map(|&it| (it, Place::Kept)));
         for (record, place) in placed.map(|(sample, place)| (RecordId::from(sample), place)) {
-            if self.accounts.is(record, |entry| entry.held && entry.place == Place::None) {
-                self.accounts.update(record, |entry| entry.place = place);
-            }
+            self.accounts.update(record, |entry| {
+                if entry.held && entry.place == Place::None {
+                    entry.place = place;
+                }
+            });
         }
         let kept = self.accounts.iter().filter(|(_, entry)| entry.place <= Place::Owed);
         self.exchange.most_bytes = kept
@@ -100,9 +102,13 @@ impl DiskPlan {
     }
 
     /// A peer will be asked for this sample of the coming slice, so it is not to be fetched until
-    /// [`Self::stop_awaiting`].
-    pub fn await_from_peer(&mut self, record: impl Into<RecordId>) {
-        self.accounts.update(record.into(), |entry| entry.awaited = true);
+    /// [`Self::stop_awaiting`]. Returns false, and does nothing, if it is held.
+    pub fn await_from_peer(&mut self, record: impl Into<RecordId>) -> bool {
+        let await_if_missing = |entry: &mut Entry| {
+            entry.awaited |= !entry.held;
+            !entry.held
+        };
+        self.accounts.update(record.into(), await_if_missing).unwrap_or(true)
     }
 
     /// So much of the readable slice is missing, as after a wipe. If trainers came back for it and pushed out what
@@ -125,8 +131,12 @@ impl DiskPlan {
         let record = record.into();
         if let Some(to_come @ 1..) = self.exchange.earlier_receipts.get_mut(&record) {
             *to_come -= 1;
-        } else if self.accounts.is(record, |entry| matches!(entry.place, Place::Owed | Place::Kept)) {
-            self.accounts.update(record, |entry| entry.place = Place::HandedOver);
+        } else {
+            self.accounts.update(record, |entry| {
+                if matches!(entry.place, Place::Owed | Place::Kept) {
+                    entry.place = Place::HandedOver;
+                }
+            });
         }
     }
 

@@ -26,7 +26,7 @@ pub struct PackedEntry {
 }
 
 impl From<Entry> for PackedEntry {
-    #[inline]
+    #[inline(always)]
     fn from(it: Entry) -> Self {
         let Entry { held, pinned, is_kept_discard, offered, awaited, restore, is_resent, is_forgone, .. } =
             it;
@@ -45,7 +45,7 @@ impl From<Entry> for PackedEntry {
             Place::None => (9, 0),
         };
         let (epochs, part) = it.departure.map_or((0, NO_PART), |it| (it.epochs, it.part));
-        let (size, epochs) = (it.size.min((1 << SIZE_BITS) - 1), u64::from(epochs.min(u8::MAX.into())));
+        let (size, epochs) = (it.size.min(Self::MOST_SIZE), u64::from(epochs.min(u8::MAX.into())));
         assert!(it.uses <= MOST_USES, "a record decodes only a few groups of one stream");
         Self {
             bits: size | flags << FLAGS_AT | place << PLACE_AT | epochs << EPOCHS_AT,
@@ -57,6 +57,8 @@ impl From<Entry> for PackedEntry {
 }
 
 impl PackedEntry {
+    pub const MOST_SIZE: u64 = (1 << SIZE_BITS) - 1;
+
     #[inline(always)]
     pub fn unpack(self) -> Entry {
         let flag = |nth: u32| self.bits >> (FLAGS_AT + nth) & 1 == 1;

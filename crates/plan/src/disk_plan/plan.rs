@@ -171,6 +171,34 @@ impl DiskPlan {
     pub fn join_cohort(&mut self, record: impl Into<RecordId>) -> Cohort {
         let record = record.into();
         let departure = self.accounts.update(record, |entry| entry.departure.take()).flatten();
+        self.join(record, departure)
+    }
+
+    /// All that the plan is told as a sample comes, with one lookup: [`Self::stop_awaiting`], [`Self::stored`] and
+    /// [`Self::join_cohort`]. Its size must have been learnt, and must fit. Absent, with nothing done, unless it is a
+    /// missing sample of the coming slice that no stream brings.
+    pub fn admit(&mut self, record: RecordId, size: u64) -> Option<Cohort> {
+        let row = self.accounts.row_of(record).filter(|_| self.given_up.is_empty())?;
+        let Entry { held: false, place: Place::Slice, arrival: None, size: learnt, .. } = self.accounts.at(row)
+        else {
+            return None;
+        };
+        if learnt != size {
+            return None;
+        }
+        let pins_slice = self.pins.follow_the_stream();
+        let (is_pinned, departure) = self.accounts.update_row(row, |entry| {
+            (entry.held, entry.awaited, entry.restore) = (true, false, false);
+            entry.pinned |= pins_slice;
+            (entry.pinned, entry.departure.take())
+        });
+        if is_pinned {
+            self.exchange.give_kept_room(size);
+        }
+        Some(self.join(record, departure))
+    }
+
+    fn join(&mut self, record: RecordId, departure: Option<Departure>) -> Cohort {
         let cohort = departure.map(|departure| self.cohorts.join(departure, self.sizes.estimate(record)));
         // Tiles come with room for a whole slice, so they do not depend on discards.
         cohort.filter(|it| it.departure.tile > 0 || !self.room_is_scattered()).unwrap_or(Cohort::OF_ONE)

@@ -12,6 +12,9 @@ use crate::RecordId;
 #[derive(Clone, Copy)]
 pub struct Row(u32);
 
+/// So many rows from the start of a bucket are compared at once. Few buckets have more.
+const WINDOW: usize = 4;
+
 pub struct RecordMap<T> {
     /// Those that it was made with in ascending order, and then the latecomers.
     rows: Vec<(RecordId, T)>,
@@ -37,6 +40,7 @@ impl<T> RecordMap<T> {
         self.rows.len()
     }
 
+    #[inline]
     pub fn get(&self, record: RecordId) -> Option<&T> {
         Some(&self[self.row_of(record)?])
     }
@@ -87,6 +91,19 @@ impl<T> RecordMap<T> {
 
     #[inline]
     pub fn row_of(&self, record: RecordId) -> Option<Row> {
+        // A search would end after a varying number of steps, which the processor mispredicts.
+        let start = self.bucket(record).map_or(0, |it| it.start);
+        let sorted = &self.rows[start..self.rows.len() - self.latecomers.len()];
+        if let Some(window) = sorted.first_chunk::<WINDOW>() {
+            let at = window[..WINDOW - 1].iter().filter(|row| row.0 < record).count();
+            if window[at].0 == record {
+                return Some(Row((start + at) as u32));
+            }
+        }
+        self.search(record)
+    }
+
+    fn search(&self, record: RecordId) -> Option<Row> {
         let bucket = self.bucket(record).unwrap_or(0..0);
         match self.rows[bucket.clone()].binary_search_by_key(&record, |&(record, _)| record) {
             Ok(at) => Some(Row((bucket.start + at) as u32)),
@@ -94,6 +111,7 @@ impl<T> RecordMap<T> {
         }
     }
 
+    #[inline]
     fn bucket(&self, record: RecordId) -> Option<Range<usize>> {
         let &[start, end] =
             self.starts.get((record.greatest_sample().0 >> self.shift) as usize..)?.first_chunk()?;

@@ -43,6 +43,7 @@ impl Totals {
         totals
     }
 
+    #[inline(always)]
     pub fn replace(&mut self, before: &Entry, after: &Entry) {
         self.count(before, -1);
         self.count(after, 1);

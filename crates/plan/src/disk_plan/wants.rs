@@ -156,7 +156,8 @@ impl DiskPlan {
 
     /// Where in the stream the sample comes, if that is known.
     pub fn segment_of(&self, record: impl Into<RecordId>) -> Option<u32> {
-        Some(self.arrivals.get(self.accounts.get(record.into())?.arrival?).segment)
+        let entry = self.arrivals.iter().next().and_then(|_| self.accounts.get(record.into()))?;
+        Some(self.arrivals.get(entry.arrival?).segment)
     }
 
     /// The stream has done all it will for this sample, so its side information may go.

@@ -212,7 +212,8 @@ impl Pipeline {
             if reservation.make_way_for_index(policy) {
                 return;
             }
-            let wanted_bytes = policy.room_wanted_for(block);
+            let has_plain_room = segment.is_none() && policy.has_plain_room_for(block);
+            let wanted_bytes = if has_plain_room { 0 } else { policy.room_wanted_for(block) };
             if wanted_bytes > 0 && !policy.plan.has_room(wanted_bytes) {
                 if self.syncs.has_more_to_free() {
                     self.syncs.free_more(policy);
@@ -232,16 +233,26 @@ impl Pipeline {
                     self.syncs.free_early(policy);
                 }
             }
-            let block = self.backlog.take_decoded().expect("it was just seen");
+            let mut block = self.backlog.take_decoded().expect("it was just seen");
             bytes += block.memory_bytes.max(LEAST_BYTES_A_PIECE * block.pieces.len() as u64);
+            let round = self.checks.trust.round();
+            if has_plain_room {
+                let placed_before = policy.store.placed().len();
+                let placed_bytes = policy.place_plainly(&mut block, round);
+                self.checks.note_arrival(now, placed_bytes + policy.room_wanted_for(&block));
+                for (sample, offset) in policy.store.placed_from(placed_before) {
+                    self.checks.note_placed(sample, offset, round);
+                    self.arriving.push(sample);
+                }
+            }
             self.checks.note_arrival(now, wanted_bytes);
             let placed_before = policy.store.placed().len();
-            for completed in policy.place(block, self.checks.trust.round()) {
+            for completed in policy.place(block, round) {
                 self.checks.check_arrival(completed);
             }
             for (sample, offset) in policy.store.placed_from(placed_before) {
                 if policy.plan.is_in_slice(sample) {
-                    self.checks.note_placed(sample, offset, &policy.store);
+                    self.checks.note_placed(sample, offset, policy.store.verified_in(sample).unwrap_or(round));
                     self.arriving.push(sample);
                 }
             }

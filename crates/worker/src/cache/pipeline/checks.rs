@@ -150,8 +150,8 @@ impl Checks {
     }
 
     /// For a sample of the coming slice. One that has no hash yet must be [checked on arrival](Self::check_arrival).
-    pub(super) fn note_placed(&mut self, sample: RecordId, offset: u64, store: &Store) {
-        self.slice.file(sample, offset, store.verified_in(sample).unwrap_or(self.trust.round()));
+    pub(super) fn note_placed(&mut self, sample: RecordId, offset: u64, hashed_in: Round) {
+        self.slice.file(sample, offset, hashed_in);
     }
 
     /// Checks a held sample ahead of all others, as its readers see it. The sample is dropped if it has gone bad.

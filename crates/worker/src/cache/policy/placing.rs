@@ -1,5 +1,7 @@
 //! What the pipeline asks of the policy for each block: which of its samples to decode, and which to write.
 
+use std::mem;
+
 use reshuffle_marks::mark;
 use reshuffle_plan::{Label, MAX_BRAID_SAMPLES, Mask, RecordId, RecordLabel};
 use reshuffle_store::Round;
@@ -60,6 +62,37 @@ impl Policy {
     pub fn room_wanted_for(&self, block: &DecodedBlock) -> u64 {
         let labels = block.pieces.iter().map(Piece::label);
         labels.filter(|label| self.plan.wants(label.record)).map(|label| label.size).sum()
+    }
+
+    /// As [`Self::place`], for as long as the block's samples are whole and are missing from the coming slice, if nothing
+    /// need make way for them. Takes those out of the block, and returns their size.
+    pub fn place_plainly(&mut self, block: &mut DecodedBlock, round: Round) -> u64 {
+        let mut bytes = 0;
+        let mut pieces = mem::take(&mut block.pieces).into_iter();
+        for piece in pieces.by_ref() {
+            let RecordLabel { record, size, .. } = *piece.label();
+            let cohort = matches!(piece, Piece::Whole(_)).then(|| self.plan.admit(record, size)).flatten();
+            match (piece, cohort) {
+                (Piece::Whole(sample), Some(cohort)) => {
+                    bytes += size;
+                    if self.store.put(sample, cohort, round).is_err() {
+                        self.lose(&[record]);
+                    }
+                }
+                (piece, _) => {
+                    block.pieces.push(piece);
+                    break;
+                }
+            }
+        }
+        block.pieces.extend(pieces);
+        bytes
+    }
+
+    /// Whether all of the block fits as it is, so that [`Self::place_plainly`] may be called.
+    pub fn has_plain_room_for(&self, block: &DecodedBlock) -> bool {
+        let bytes = block.pieces.iter().map(|piece| piece.label().size).sum();
+        self.plan.has_room(bytes) && self.store.has_room(bytes)
     }
 
     /// Puts what is still wanted of a block into the store's next write, evicting lesser samples if need be.
@@ -137,7 +170,7 @@ impl Policy {
     /// The plan does not count samples that have landed and have yet to be placed. If one of `size` bytes needs their
     /// room, what would have made way for them goes now.
     fn make_up_for_lent_room(&mut self, size: u64) {
-        if self.store.lent_bytes() == 0 || size <= self.store.free_bytes() {
+        if self.store.lent_bytes() == 0 || self.store.has_room(size) {
             return;
         }
         self.store.recall_unused_room();

@@ -76,12 +76,7 @@ impl Owner {
         for samples in source.samples.chunks(MAX_REQUEST_SAMPLES) {
             cache.plan().prefetch_samples(samples.iter().copied());
             for &sample in samples {
-                if cache.plan().holds(sample) {
-                    held.push(sample);
-                } else {
-                    cache.policy.plan.await_from_peer(sample);
-                    missing.push(sample);
-                }
+                if cache.policy.plan.await_from_peer(sample) { &mut missing } else { &mut held }.push(sample);
             }
         }
         held.extend(source.doubles.iter().filter(|&&sample| cache.plan().holds(sample)));
