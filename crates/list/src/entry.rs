@@ -27,19 +27,30 @@ pub struct Records {
 }
 
 impl Records {
+    /// With room for so many entries whose keys are short.
+    pub fn with_capacity(entries: usize) -> Self {
+        Self { bytes: Vec::with_capacity(96 * entries), places: Vec::with_capacity(entries) }
+    }
+
     pub fn push(&mut self, entry: &ListEntry) {
         let start = self.bytes.len() as u64;
         self.bytes.extend_from_slice(entry.hash);
         // Postcard would take the key byte by byte.
         self.put(&entry.key.len());
         self.bytes.extend_from_slice(entry.key);
-        self.put(&(entry.original_size, &entry.extents[..]));
+        self.put(&(entry.original_size, entry.extents.len()));
+        entry.extents.iter().for_each(|extent| self.put(extent));
         self.places.push((start, self.bytes.len() as u64 - start));
     }
 
+    /// For up to two numbers.
+    #[inline]
     fn put(&mut self, fields: &impl serde::Serialize) {
-        let bytes = std::mem::take(&mut self.bytes);
-        self.bytes = postcard::to_extend(fields, bytes).expect("writing to a Vec cannot fail");
+        let mut encoded = [0; 24];
+        let len = postcard::to_slice(fields, &mut encoded).expect("two numbers fit").len();
+        // A copy of a fixed length needs no call.
+        self.bytes.extend_from_slice(&encoded);
+        self.bytes.truncate(self.bytes.len() - encoded.len() + len);
     }
 }
 

@@ -157,6 +157,16 @@ impl Store {
         self.held.row_number(sample.into())
     }
 
+    /// As [`Self::row_of`] each. Samples that were placed one after another need only one lookup together.
+    pub fn rows_of(&self, samples: &[RecordId]) -> Vec<Option<usize>> {
+        let rows = samples.first().and_then(|&it| self.row_of(it)).map_or(0..0, |it| it..it + samples.len());
+        if rows.clone().map_while(|row| self.sample_in_row(row)).eq(samples.iter().copied()) {
+            return rows.map(Some).collect();
+        }
+        self.prefetch(samples);
+        samples.iter().map(|&sample| self.row_of(sample)).collect()
+    }
+
     pub fn is_row_durable(&self, row: usize) -> bool {
         self.is_all_durable() || self.held.unpack(row).copy < self.durable_before
     }
@@ -395,11 +405,9 @@ impl Store {
 
     /// Leaves out the samples that are not written.
     pub fn begin_check(&self, samples: &[RecordId], source: Source, round: Round) -> CheckTask {
-        CheckTask {
-            copies: samples.iter().filter_map(|&sample| self.written(sample)).collect(),
-            source,
-            round,
-        }
+        let mut copies = Vec::with_capacity(samples.len());
+        copies.extend(samples.iter().filter_map(|&sample| self.written(sample)));
+        CheckTask { copies, source, round }
     }
 
     /// The page cache can show that a sample is damaged, but only the device can verify it. The exception is a

@@ -95,11 +95,22 @@ pub struct Checked {
     pub(crate) round: Round,
 }
 
+impl Checked {
+    /// Where each sample begins in the data file, in the order of the verdicts.
+    pub fn offsets(&self) -> impl Iterator<Item = u64> {
+        self.copies.iter().map(|(held, _)| held.extents.first().map_or(0, |&(offset, _)| offset))
+    }
+
+    pub fn round(&self) -> Round {
+        self.round
+    }
+}
+
 impl CheckTask {
     pub fn run(self, disk: &dyn Disk) -> Checked {
         let Self { mut copies, source, round } = self;
         // Each of the two files is read from front to back.
-        copies.sort_unstable_by_key(|held| held.slot);
+        copies.sort_by_cached_key(|held| held.slot.start);
         let mut index = Reader::expecting(disk, copies.iter().map(|held| held.slot));
         let (mut to_hash, mut findings) =
             (Vec::with_capacity(copies.len()), Vec::with_capacity(copies.len()));
@@ -142,10 +153,14 @@ pub struct Described {
 }
 
 impl DescribeTask {
+    pub fn with_capacity(samples: usize) -> Self {
+        Self { copies: Vec::with_capacity(samples) }
+    }
+
     /// Shows `found` each record that can be read, with the number of samples that were added before it.
     pub fn run(self, disk: &dyn Disk, mut found: impl FnMut(usize, Description<&[u8]>)) -> Described {
         let mut by_slot = Vec::from_iter(self.copies.iter().map(|held| held.slot).zip(0_u32..));
-        by_slot.sort_unstable();
+        by_slot.sort_unstable_by_key(|&(slot, _)| slot.start);
         let mut copies = Vec::from_iter(self.copies.into_iter().map(|held| (held, Ok(None))));
         let mut index = Reader::expecting(disk, by_slot.iter().map(|&(slot, _)| slot));
         for (_, number) in by_slot {

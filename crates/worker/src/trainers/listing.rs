@@ -15,7 +15,7 @@ use std::{
 
 use reshuffle_list::{List, ListEntry};
 use reshuffle_plan::{Label, RecordId, SampleId};
-use reshuffle_store::PREFETCHED;
+use reshuffle_store::{PREFETCHED, tasks::DescribeTask};
 use reshuffle_wire::local::Entry;
 
 use crate::{
@@ -371,21 +371,20 @@ impl Listing {
         cache: &SampleCache,
         pool: &mut dyn DiskPool,
     ) -> bool {
-        let (mut records, mut positions, mut has_news) = (Default::default(), Vec::new(), false);
-        let mut unlisted = Vec::new();
+        let (mut unlisted, mut has_news) = (among, false);
         let is_ahead = self.sweeps_ahead && cause == ListCause::Sweep;
-        for candidate @ Candidate { at, .. } in among {
-            if self.states[at] < EntryState::Current && !self.is_being_read[at] {
-                unlisted.push(candidate);
-            } else if self.states[at] == EntryState::Current && !is_ahead && self.is_still_servable(at, cache)
-            {
+        unlisted.retain(|&Candidate { at, .. }| {
+            if self.states[at] == EntryState::Current && !is_ahead && self.is_still_servable(at, cache) {
                 self.set_state(at, EntryState::Readable);
                 has_news = true;
             }
-        }
+            self.states[at] < EntryState::Current && !self.is_being_read[at]
+        });
+        let mut records = DescribeTask::with_capacity(unlisted.len());
+        let mut positions = Vec::with_capacity(unlisted.len());
         for some in unlisted.chunks_mut(PREFETCHED).filter(|some| some[0].row.is_none()) {
-            cache.store().prefetch(&Vec::from_iter(some.iter().map(|it| it.sample.into())));
-            some.iter_mut().for_each(|it| it.row = cache.store().row_of(it.sample));
+            let rows = cache.store().rows_of(&Vec::from_iter(some.iter().map(|it| it.sample.into())));
+            some.iter_mut().zip(rows).for_each(|(it, row)| it.row = row);
         }
         for Candidate { at, sample, row } in unlisted {
             let (state, Some(row)) = (self.states[at], row) else { continue };

@@ -77,7 +77,8 @@ pub struct Checks {
 #[derive(Clone, Copy)]
 enum Running {
     SideInformation,
-    Slice { oldest_hash: Round, bytes: u64 },
+    /// `plans` is [`Policy::plans`] as it began.
+    Slice { oldest_hash: Round, bytes: u64, plans: u64 },
     Afterwards,
 }
 
@@ -254,7 +255,7 @@ impl Checks {
         let (batch, bytes) =
             take_batch(iter::from_fn(|| self.slice.pop_older_than(due_before, store)), most_bytes, store)?;
         (self.credit_bytes, self.slice_read_at) = (self.credit_bytes.saturating_sub(bytes), now);
-        Some((batch, Running::Slice { oldest_hash, bytes }))
+        Some((batch, Running::Slice { oldest_hash, bytes, plans: policy.plans }))
     }
 
     /// Drops what is damaged. If the slice needs it, it is then fetched like any other missing sample. Returns
@@ -272,15 +273,16 @@ impl Checks {
             Priority::Background { number } => self.running.remove(&number),
         };
         let mut read_error = None;
-        let verdicts = policy.store.finish_check(checked);
-        policy.prefetch(&Vec::from_iter(verdicts.iter().map(|&(sample, _)| sample)));
-        for (sample, verdict) in verdicts {
+        let (offsets, round) = (Vec::from_iter(checked.offsets()), checked.round());
+        let is_of_this_slice = matches!(check, Some(Running::Slice { plans, .. }) if plans == policy.plans);
+        for ((sample, verdict), offset) in policy.store.finish_check(checked).into_iter().zip(offsets) {
             let since = self.unreadable_since.remove(&sample).unwrap_or(now);
             if let Verdict::Unreadable(error) = &verdict {
                 self.unreadable_since.insert(sample, since);
                 (read_error, self.paused_until) = (Some(error.clone()), now + PAUSE_AFTER_READ_ERROR);
             }
             match (verdict, check) {
+                (Verdict::Intact(()), _) if is_of_this_slice => self.slice.file(sample, offset, round),
                 (Verdict::Intact(()), Some(Running::Slice { .. })) => {
                     self.file_again(sample, policy.store.verified_in(sample), policy)
                 }
