@@ -1,9 +1,13 @@
 //! A table by sample that never changes. It is in the order of the ids, so lookups in that order miss few cache lines.
 
-use reshuffle_plan::{SampleId, sort_long_by_key};
+use std::ops::Range;
+
+use reshuffle_plan::SampleId;
 
 /// About so many rows share a bucket.
 const BUCKET_ROWS: u64 = 4;
+/// So many rows from the start of a bucket are compared at once. Few buckets have more.
+const WINDOW: usize = 8;
 
 /// A sample may have several values.
 #[derive(Default)]
@@ -15,25 +19,44 @@ pub struct SampleTable<T> {
     shift: u32,
 }
 
-impl<T: Copy> SampleTable<T> {
-    /// The samples must not descend.
-    pub fn new(sorted: &[(SampleId, T)]) -> Self {
-        let last = sorted.last().map_or(0, |(last, _)| last.0);
-        let shift = (BUCKET_ROWS * last / sorted.len().max(1) as u64).max(1).ilog2().min(u32::BITS);
-        let mut starts = vec![0; (last >> shift) as usize + 2];
-        sorted.iter().for_each(|(sample, _)| starts[(sample.0 >> shift) as usize + 1] += 1);
+impl<T: Copy + Default> SampleTable<T> {
+    /// A sample's values keep their order. Ids are spread evenly, so dealing them to their buckets nearly sorts them.
+    pub fn new(all: impl Iterator<Item = (SampleId, T)> + Clone) -> Self {
+        let (len, last) = all.clone().fold((0, 0), |(len, last), (sample, _)| (len + 1, sample.0.max(last)));
+        let shift = (BUCKET_ROWS * last / len.max(1)).max(1).ilog2().min(u32::BITS);
+        // While rows are dealt, the entry behind a bucket's own says where its next row goes.
+        let mut starts = vec![0; (last >> shift) as usize + 3];
+        all.clone().for_each(|(sample, _)| starts[(sample.0 >> shift) as usize + 2] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
-        Self { rows: sorted.iter().map(|&(sample, value)| (sample.0 as u32, value)).collect(), starts, shift }
+        let mut rows = vec![(0, T::default()); len as usize];
+        all.for_each(|(sample, value)| {
+            let next = &mut starts[(sample.0 >> shift) as usize + 1];
+            rows[*next as usize] = (sample.0 as u32, value);
+            *next += 1;
+        });
+        starts.pop();
+        for bounds in starts.windows(2) {
+            rows[bounds[0] as usize..bounds[1] as usize].sort_by_key(|row| row.0);
+        }
+        Self { rows, starts, shift }
     }
 
     pub fn len(&self) -> usize {
         self.rows.len()
     }
 
+    #[inline]
     pub fn get(&self, sample: SampleId) -> impl Iterator<Item = T> {
-        let (bucket, low) = (self.bucket(sample.0 >> self.shift), sample.0 as u32);
-        let from = &bucket[bucket.partition_point(|row| row.0 < low)..];
-        from.iter().take_while(move |row| row.0 == low).map(|row| row.1)
+        let (bucket, low) = (self.bounds(sample.0 >> self.shift), sample.0 as u32);
+        // A search would end after a varying number of steps, which the processor mispredicts.
+        let before = match self.rows[bucket.start..].first_chunk::<WINDOW>() {
+            Some(window) if bucket.len() <= WINDOW => {
+                let is_before = |(at, row): (usize, &(u32, T))| usize::from((at < bucket.len()) & (row.0 < low));
+                window.iter().enumerate().map(is_before).sum()
+            }
+            _ => self.rows[bucket.clone()].partition_point(|row| row.0 < low),
+        };
+        self.rows[bucket.start + before..bucket.end].iter().take_while(move |row| row.0 == low).map(|row| row.1)
     }
 
     /// Brings the rows into the processor's cache. In loops so tight, many loads are under way at once.
@@ -43,17 +66,23 @@ impl<T: Copy> SampleTable<T> {
     }
 
     /// In ascending order.
-    pub fn iter(&self) -> impl Iterator<Item = (SampleId, T)> {
-        (0..self.starts.len() as u64).flat_map(move |number| {
-            let whole =
-                move |&(low, value): &(u32, T)| (SampleId(number << self.shift | u64::from(low)), value);
-            self.bucket(number).iter().map(whole)
+    pub fn iter(&self) -> impl Iterator<Item = (SampleId, T)> + Clone {
+        // So many buckets in a row share the high half of their ids.
+        let (together, buckets) = (1 << (u32::BITS - self.shift), self.starts.len().saturating_sub(1) as u64);
+        (0..buckets.div_ceil(together)).flat_map(move |high| {
+            let [start, end] = [high, high + 1].map(|it| self.starts[(it * together).min(buckets) as usize] as usize);
+            self.rows[start..end].iter().map(move |&(low, value)| (SampleId(high << u32::BITS | u64::from(low)), value))
         })
     }
 
     fn bucket(&self, number: u64) -> &[(u32, T)] {
-        let bounds = self.starts.get(number as usize..).and_then(<[u32]>::first_chunk);
-        bounds.map_or(&[], |&[start, end]| &self.rows[start as usize..end as usize])
+        &self.rows[self.bounds(number)]
+    }
+
+    #[inline]
+    fn bounds(&self, bucket: u64) -> Range<usize> {
+        let bounds = self.starts.get(bucket as usize..).and_then(<[u32]>::first_chunk);
+        bounds.map_or(0..0, |&[start, end]| start as usize..end as usize)
     }
 }
 
@@ -62,9 +91,7 @@ pub type Positions = SampleTable<u32>;
 
 impl Positions {
     pub fn in_slice(slice: &[SampleId]) -> Self {
-        let mut all = Vec::from_iter(slice.iter().copied().zip(0..));
-        sort_long_by_key(&mut all, |&(sample, _)| sample);
-        Self::new(&all)
+        Self::new(slice.iter().copied().zip(0..))
     }
 }
 

@@ -149,9 +149,18 @@ impl DiskPlan {
 
     pub fn wants(&self, record: impl Into<RecordId>) -> bool {
         let record = record.into();
-        let is_placed =
-            |e: &Entry| (e.restore || e.place <= Place::Slice) && !self.given_up.contains(&record);
-        self.accounts.is(record, |e| !e.held && (e.pinned || e.awaited || is_placed(e)))
+        self.accounts.is(record, |entry| !entry.held && self.has_a_use(record, entry))
+    }
+
+    pub fn holds_or_wants(&self, record: impl Into<RecordId>) -> bool {
+        let record = record.into();
+        self.accounts.is(record, |entry| entry.held || self.has_a_use(record, entry))
+    }
+
+    #[inline]
+    fn has_a_use(&self, record: RecordId, entry: &Entry) -> bool {
+        let is_placed = || (entry.restore || entry.place <= Place::Slice) && !self.given_up.contains(&record);
+        entry.pinned || entry.awaited || is_placed()
     }
 
     /// Where in the stream the sample comes, if that is known.

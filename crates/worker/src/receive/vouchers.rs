@@ -26,16 +26,16 @@ impl Vouchers {
         self.recent.push((sample, voucher));
     }
 
-    /// Makes all quick to find, and forgets the samples that `plan` neither holds nor wants. It takes a pass over all.
+    /// Makes all quick to find, and forgets those of the earlier ones whose samples `plan` neither holds nor wants. It takes a pass over all.
     pub fn file(&mut self, plan: &DiskPlan) {
-        let Self { filed, recent: mut all } = std::mem::take(self);
-        let is_of_use = |&(sample, _): &(SampleId, _)| plan.holds(sample) || plan.wants(sample);
-        all.reverse();
-        all.extend(filed.iter().filter(is_of_use));
-        all.sort_by_key(|&(sample, _)| sample);
-        all.dedup_by_key(|&mut (sample, _)| sample);
-        all.retain(is_of_use);
-        self.filed = SampleTable::new(&all);
+        let Self { filed, mut recent } = std::mem::take(self);
+        // The first that the table has for a sample counts, and the others are dropped with the next filing.
+        recent.reverse();
+        let mut last = None;
+        let is_first = |&(sample, _): &(SampleId, _)| last.replace(sample) != Some(sample);
+        recent.extend(filed.iter().filter(is_first).filter(|&(sample, _)| plan.holds_or_wants(sample)));
+        drop(filed);
+        self.filed = SampleTable::new(recent.iter().copied());
     }
 
     /// Leaves out the samples that have none.
