@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{RecordId, SampleId};
+use crate::{RecordId, SampleId, hash::hash_each};
 
 /// A sample's line of the manifest: all that a worker needs to check, keep and name it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,32 @@ impl From<Label> for RecordLabel {
 /// A hash of a whole label. It is what a sender checks of a sample that comes from another worker.
 pub type Fingerprint = [u8; 16];
 
+impl RecordLabel {
+    /// As [`Label::fingerprint`] of each, side by side. They must be those of samples.
+    pub fn fingerprints<'a>(labels: impl ExactSizeIterator<Item = &'a Self>) -> impl Iterator<Item = Fingerprint> {
+        let mut bytes = Vec::with_capacity(labels.len() * size_of::<Self>());
+        let ranges = Vec::from_iter(labels.map(|Self { record, size, hash, key }| {
+            let start = bytes.len();
+            with_fields(record.greatest_sample(), *size, hash, key, |field| bytes.extend_from_slice(field));
+            start..bytes.len()
+        }));
+        hash_each(&Vec::from_iter(ranges.into_iter().map(|range| &bytes[range]))).into_iter().map(shortened)
+    }
+}
+
+/// Shows `add` what a fingerprint is made of.
+#[inline]
+fn with_fields(sample: SampleId, size: u64, hash: &[u8; 32], key: &[u8], mut add: impl FnMut(&[u8])) {
+    add(&sample.0.to_le_bytes());
+    add(&size.to_le_bytes());
+    add(hash);
+    add(key);
+}
+
+fn shortened(hash: [u8; 32]) -> Fingerprint {
+    *hash.first_chunk().expect("a hash is longer")
+}
+
 impl Label {
     /// Beside a sample of up to this size, its label and the block around it are much of what crosses the link.
     pub const TINY_SAMPLE_BYTES: u64 = 128;
@@ -49,10 +75,8 @@ impl Label {
 
     pub fn fingerprint(&self) -> Fingerprint {
         let mut bytes = SmallVec::<[u8; 256]>::new();
-        for field in [&self.sample.0.to_le_bytes()[..], &self.size.to_le_bytes(), &self.hash, &self.key] {
-            bytes.extend_from_slice(field);
-        }
-        *blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash is longer")
+        with_fields(self.sample, self.size, &self.hash, &self.key, |field| bytes.extend_from_slice(field));
+        shortened(blake3::hash(&bytes).into())
     }
 
     pub fn matches(&self, bytes: &[u8]) -> bool {

@@ -1,7 +1,7 @@
 //! BLAKE3 of many small samples at once, with one sample in each lane of a vector.
 //!
 //! All lanes of a call share a chunk's number and its count of blocks. So chunks of one number are sorted by length, and
-//! neighbours go together as far as the shortest reaches. The blocks that are left go singly.
+//! neighbours go together as far as the shortest reaches. The blocks that are left have [a kernel of their own](super::last_blocks).
 
 use std::{cmp::Reverse, ops::Range};
 
@@ -10,7 +10,10 @@ use blake3::{
     platform::{MAX_SIMD_DEGREE, Platform, words_from_le_bytes_32},
 };
 
-use super::{CHUNK_END, CHUNK_START, ChainingValue, IV, PARENT, ROOT, finish_chunk, hash};
+use super::{
+    CHUNK_END, CHUNK_START, ChainingValue, IV, PARENT, ROOT, hash,
+    last_blocks::{Begun, LANES, finish_chunks},
+};
 
 /// A longer sample fills the lanes of a vector by itself.
 const MOST_BYTES_SIDE_BY_SIDE: usize = 8 << 10;
@@ -69,11 +72,16 @@ fn hash_chunks(platform: Platform, chunks: &[Chunk], values: &mut [ChainingValue
         };
     }
     let begun = by_blocks!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+    if let Some(ended) = begun.filter(|_| are_whole) {
+        return chunks.iter().zip(ended).for_each(|(chunk, value)| values[chunk.slot] = value);
+    }
+    let mut lanes = [Begun::default(); LANES];
     for (lane, chunk) in chunks.iter().enumerate() {
         let value = begun.as_ref().map_or(IV, |begun| words_from_le_bytes_32(&begun[lane]));
-        let root = if chunk.is_root { ROOT } else { 0 };
-        values[chunk.slot] = finish_chunk(platform, chunk.bytes, chunk.number, (blocks, value), root);
+        lanes[lane] = Begun { chunk: chunk.bytes, value, root_flag: if chunk.is_root { ROOT } else { 0 } };
     }
+    let found = |lane: usize, value| values[chunks[lane].slot] = value;
+    finish_chunks(platform, &lanes[..chunks.len()], chunks[0].number as u32, blocks, found);
 }
 
 /// The chaining value of each chunk after its first `N` bytes.

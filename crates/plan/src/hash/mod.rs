@@ -4,6 +4,7 @@
 //! three singly. For a sample of 16 kB that is most of the work. Here they go in one call, with the spare lanes doing work that is
 //! thrown away. The kernels are the library's own, which it picks at run time.
 
+mod last_blocks;
 mod many;
 
 use blake3::{
