@@ -19,7 +19,7 @@
 use std::ops::Range;
 
 pub use reshuffle_plan::MAX_PAYLOAD_BYTES;
-use reshuffle_plan::{Bundle, Label, MAX_GROUP_SAMPLES, Mask, SampleId, bits, chain, peel};
+use reshuffle_plan::{Bundle, Label, MAX_GROUP_SAMPLES, Mask, RecordLabel, SampleId, bits, chain, peel};
 use smallvec::SmallVec;
 
 use crate::{
@@ -62,6 +62,17 @@ pub struct Header {
     pub original_sizes: Vec<u64>,
     /// If there are any, the labels' own hashes do not travel. They are zeros until [`Block::decode`] has checked theirs.
     joint_hashes: SmallVec<[[u8; 32]; 1]>,
+}
+
+/// The header of a block that has one sample by itself, or a stripe of that.
+#[derive(Debug, PartialEq)]
+pub struct Single {
+    pub label: RecordLabel,
+    pub header_bytes: usize,
+    pub stripe: u32,
+    pub stripes: u32,
+    /// Where in the sample the payload begins.
+    pub offset: u64,
 }
 
 impl Header {
@@ -119,6 +130,49 @@ impl Header {
         for &size in &self.original_sizes {
             put_varint(size, out);
         }
+    }
+
+    /// As [`Self::write`], for this stripe of one sample by itself. Returns which of its bytes the block has. Absent,
+    /// with nothing written, if it has no such stripe.
+    pub fn write_single(label: &RecordLabel, stripe: u32, out: &mut Vec<u8>) -> Option<Range<u64>> {
+        let (sample, &RecordLabel { size, hash, ref key, .. }) = (label.record.sample()?, label);
+        if stripe > 0 || size > MAX_PAYLOAD_BYTES {
+            let header =
+                Self::new(vec![Label { sample, size, hash, key: key.to_vec() }], sum(1).collect(), stripe);
+            return (stripe < header.stripes()).then(|| header.write(out)).map(|()| header.span(0));
+        }
+        out.push(PLAIN);
+        put_varint(sample.0, out);
+        out.extend_from_slice(&hash);
+        key::write(key, &[], out);
+        Some(0..size)
+    }
+
+    /// As [`Self::parse`], for a block of one sample by itself. `scratch` is working memory.
+    pub fn parse_single(block: &[u8], scratch: &mut Vec<u8>) -> Option<Single> {
+        let Some((&PLAIN, mut rest)) = block.split_first() else {
+            let (mut header, header_bytes) = Self::parse(block).ok()?;
+            let ([_], [1]) = (&header.labels[..], &header.packets[..]) else { return None };
+            let (stripe, stripes, offset) = (header.stripe, header.stripes(), header.span(0).start);
+            return Some(Single {
+                label: header.labels.swap_remove(0).into(),
+                header_bytes,
+                stripe,
+                stripes,
+                offset,
+            });
+        };
+        let (sample, hash) = (SampleId(take_varint(&mut rest)?), rest.split_off(..32)?.try_into().ok()?);
+        key::read_into(&mut rest, &[], scratch)?;
+        let (size, header_bytes) = (rest.len() as u64, block.len() - rest.len());
+        let label = RecordLabel { record: sample.into(), size, hash, key: scratch[..].into() };
+        (size <= MAX_PAYLOAD_BYTES).then_some(Single {
+            label,
+            header_bytes,
+            stripe: 0,
+            stripes: 1,
+            offset: 0,
+        })
     }
 
     /// The header of a whole block, and where its payload begins.
@@ -591,6 +645,24 @@ mod tests {
             let mut spoilt = sent.clone();
             spoilt[at] ^= 1;
             assert_eq!(passed(spoilt), [1, 2], "byte {at}");
+        }
+    }
+
+    #[test]
+    fn a_single_sample_has_the_same_header_either_way() {
+        for (size, stripe) in [(0, 0), (9, 0), (9, 1), (MAX_PAYLOAD_BYTES, 0), (MAX_PAYLOAD_BYTES + 1, 1)] {
+            let label =
+                Label { sample: SampleId(300), size, hash: [7; 32], key: b"a/2024/a/2024.jpg".into() };
+            let (header, mut block) =
+                (Header::new(vec![label.clone()], sum(1).collect(), stripe), Vec::new());
+            let (label, stripes) = (RecordLabel::from(label), header.stripes());
+            let span = Header::write_single(&label, stripe, &mut block);
+            assert_eq!(span, (stripe < stripes).then(|| header.span(0)));
+            let (Some(span), header_bytes) = (span, block.len()) else { continue };
+            block.resize(header_bytes + header.payload_bytes(), 0);
+            assert_eq!(Header::parse(&block), Ok((header, header_bytes)));
+            let expected = Single { label, header_bytes, stripe, stripes, offset: span.start };
+            assert_eq!(Header::parse_single(&block, &mut vec![1]), Some(expected));
         }
     }
 

@@ -62,12 +62,19 @@ pub fn write(key: &[u8], before: &[u8], out: &mut Vec<u8>) {
 
 /// Takes one key off the front of `bytes`.
 pub(crate) fn read(bytes: &mut &[u8], before: &[u8]) -> Option<Vec<u8>> {
+    let mut key = Vec::new();
+    read_into(bytes, before, &mut key).map(|()| key)
+}
+
+/// As [`read`], in place of what `key` holds.
+pub(crate) fn read_into(bytes: &mut &[u8], before: &[u8], key: &mut Vec<u8>) -> Option<()> {
+    key.clear();
     let lead = usize::try_from(take_varint(bytes)?).ok()?;
     let length = Some(lead / 2).filter(|&length| length <= Label::MAX_KEY_BYTES)?;
     if lead % 2 == 0 {
-        return Some(bytes.split_off(..length)?.to_vec());
+        return bytes.split_off(..length).map(|plain| key.extend_from_slice(plain));
     }
-    let mut key = Vec::with_capacity(length.min(bytes.len().saturating_mul(MOST_REPEAT)));
+    key.reserve_exact(length.min(bytes.len().saturating_mul(MOST_REPEAT)));
     while key.len() < length {
         match *bytes.split_off_first()? {
             character @ ..DIGITS => key.push(character),
@@ -83,7 +90,7 @@ pub(crate) fn read(bytes: &mut &[u8], before: &[u8]) -> Option<Vec<u8>> {
             }
         }
     }
-    (key.len() == length).then_some(key)
+    (key.len() == length).then_some(())
 }
 
 #[cfg(test)]

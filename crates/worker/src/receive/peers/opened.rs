@@ -7,10 +7,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use reshuffle_plan::{Label, SampleId};
+use reshuffle_plan::{RecordLabel, SampleId};
 use reshuffle_store::{Disk, Hashed, Landing, PartHash, Verified};
 use reshuffle_wire::{
-    block::Header,
+    block::{Header, Single},
     message::{self, Malformed},
     peer::FromPeer,
     voucher::{Claim, Voucher},
@@ -48,7 +48,7 @@ pub struct Offer {
 
 /// One well-formed plain block of a message.
 struct Parsed {
-    label: Label,
+    label: RecordLabel,
     /// Present if it is one stripe of its sample.
     stripe_offset: Option<u64>,
     header_bytes: usize,
@@ -90,24 +90,24 @@ impl Opened {
 /// Leaves out the blocks that are malformed, or are not one plain sample.
 fn open_blocks(tail: &Bytes, listed: &[(u32, Voucher)]) -> Content {
     let (mut offers, mut all) = (Vec::with_capacity(listed.len()), Vec::with_capacity(listed.len()));
-    let mut end = 0;
+    let (mut end, mut scratch) = (0, Vec::new());
     for &(length, voucher) in listed {
         let start = end;
         end += length as usize;
-        let Ok((mut header, header_bytes)) = Header::parse(&tail[start..end]) else { continue };
-        let ([label], [1]) = (&header.labels[..], &header.packets[..]) else { continue };
-        let (size, stripe, stripes) = (label.size, header.stripe, header.stripes());
-        offers.push(Offer {
-            claim: Claim::new(label, voucher),
-            size,
-            stripe,
-            stripes,
-            block_bytes: length.into(),
-        });
+        let Some(single) = Header::parse_single(&tail[start..end], &mut scratch) else { continue };
+        let Single { label, header_bytes, stripe, stripes, offset } = single;
+        let claim =
+            Claim { sample: label.record.greatest_sample(), fingerprint: Default::default(), voucher };
+        offers.push(Offer { claim, size: label.size, stripe, stripes, block_bytes: length.into() });
         let payload = start + header_bytes..end;
-        let stripe_offset = (payload.len() as u64 != size).then(|| header.span(0).start);
-        all.push(Parsed { label: header.labels.swap_remove(0), stripe_offset, header_bytes, payload });
+        let stripe_offset = (payload.len() as u64 != label.size).then_some(offset);
+        all.push(Parsed { label, stripe_offset, header_bytes, payload });
     }
+    let fingerprints = RecordLabel::fingerprints(all.iter().map(|it| &it.label));
+    offers
+        .iter_mut()
+        .zip(fingerprints)
+        .for_each(|(offer, fingerprint)| offer.claim.fingerprint = fingerprint);
     Content::Samples(offers, hash_and_group(tail, all))
 }
 
@@ -120,12 +120,7 @@ fn hash_and_group(tail: &Bytes, all: Vec<Parsed>) -> Vec<DecodedBlock> {
         let piece = |Parsed { label, stripe_offset, payload, .. }| match stripe_offset {
             Some(offset) => {
                 let bytes = tail.slice(payload);
-                Piece::Stripe {
-                    hash: PartHash::of(label.size, offset, &bytes),
-                    label: label.into(),
-                    offset,
-                    bytes,
-                }
+                Piece::Stripe { hash: PartHash::of(label.size, offset, &bytes), label, offset, bytes }
             }
             None => Verified::check(label, hashed.next().expect("each whole sample was hashed"))
                 .map_or_else(Piece::WrongHash, Piece::Whole),
