@@ -231,9 +231,14 @@ impl Holdings {
             | if is_recovered { IS_RECOVERED } else { 0 };
         let extent = offset << SIZE_BITS | size;
         self.rows.push(Row { sample, bits, extent, first_cell: slot.start, verified_in });
-        let (rows, number) = (&self.rows, u32::try_from(self.rows.len() - 1).expect("no memory holds so many rows"));
+        let (rows, number) =
+            (&self.rows, u32::try_from(self.rows.len() - 1).expect("no memory holds so many rows"));
         let sample_in = |&number: &u32| rows[number as usize].sample;
-        match self.row_numbers.entry(hash_of(sample), |it| sample_in(it) == sample, |it| hash_of(sample_in(it))) {
+        match self.row_numbers.entry(
+            hash_of(sample),
+            |it| sample_in(it) == sample,
+            |it| hash_of(sample_in(it)),
+        ) {
             Entry::Vacant(vacant) => _ = vacant.insert(number),
             Entry::Occupied(_) => panic!("sample {sample} is held twice"),
         }

@@ -144,7 +144,8 @@ impl Index {
             let records = ((self.space.end() / runs_a_file).min(GROWTH_BYTES) / len).max(1);
             // Records differ in length, so lesser holes go by best fit, or they would all end as scraps.
             let fitting = self.space.largest_hole() / len;
-            let bytes = len * if fitting >= records.min(LEAST_RECORDS_A_RUN) { records.min(fitting) } else { 1 };
+            let bytes =
+                len * if fitting >= records.min(LEAST_RECORDS_A_RUN) { records.min(fitting) } else { 1 };
             *run = self.space.take_whole(bytes).map(|offset| offset..offset + bytes)?;
         }
         run.start += len;

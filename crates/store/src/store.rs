@@ -436,7 +436,9 @@ impl Store {
     /// Leaves out the samples that are not written.
     pub fn begin_labelling(&self, samples: &[SampleId]) -> LabelTask {
         self.prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
-        LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample.into())).collect() }
+        let mut copies = Vec::with_capacity(samples.len());
+        copies.extend(samples.iter().filter_map(|&sample| self.written(sample.into())));
+        LabelTask { copies }
     }
 
     /// In the order in which the samples were added.

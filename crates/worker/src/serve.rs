@@ -11,6 +11,7 @@ use std::{
 
 use reshuffle_node::{LinkId, Outbox, Time, listener::Listener, machine::ms, pacer::Pacer};
 use reshuffle_plan::{JobSpec, SampleId};
+use reshuffle_store::tasks::LabelTask;
 use reshuffle_wire::{
     block::MAX_PAYLOAD_BYTES,
     message::{self, DecodeError, Malformed},
@@ -237,15 +238,15 @@ impl PeerServer {
             if now < self.pacer.free_at() {
                 return Some(self.pacer.free_at());
             }
-            let (mut samples, stripe) = caller.requests.pop_front()?;
-            let bytes = keep_within_a_request(&mut samples, cache);
+            let (samples, stripe) = caller.requests.pop_front()?;
+            let mut labels = cache.store().begin_labelling(&samples);
+            let bytes = keep_within_a_request(&mut labels);
             (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
             if now >= self.pacer.free_at() + LONGEST_GAP {
                 self.pacer_busy_since = now;
             }
             self.pacer.charge(now, bytes);
-            let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
-            let vouchers = vouchers.of(&samples);
+            let (vouchers, buffers) = (vouchers.of(labels.samples()), self.buffers.clone());
             pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
         }
         None
@@ -253,11 +254,10 @@ impl PeerServer {
 }
 
 /// Drops the samples that go beyond what a caller may ask for at once. Returns the most that the rest weigh, without labels.
-fn keep_within_a_request(samples: &mut Vec<SampleId>, cache: &SampleCache) -> u64 {
-    cache.store().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
+fn keep_within_a_request(labels: &mut LabelTask) -> u64 {
     let mut bytes = 0;
-    samples.retain(|&sample| {
-        let with_it = bytes + cache.store().size_of(sample).unwrap_or(0).min(MAX_PAYLOAD_BYTES);
+    labels.retain(|size| {
+        let with_it = bytes + size.min(MAX_PAYLOAD_BYTES);
         let fits = bytes == 0 || with_it <= MAX_REQUEST_BYTES;
         bytes = if fits { with_it } else { bytes };
         fits

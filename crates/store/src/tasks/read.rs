@@ -4,7 +4,7 @@
 
 use std::{borrow::Cow, io};
 
-use reshuffle_plan::Label;
+use reshuffle_plan::{RecordKey, RecordLabel, SampleId};
 
 use crate::{
     data,
@@ -12,7 +12,7 @@ use crate::{
     holdings::{Held, Round},
     index_file::Reader,
     read_back::DeviceReader,
-    record::{Description, IndexRecord},
+    record::{Description, IndexRecord, Slot},
     space::{Extents, total_len},
 };
 
@@ -26,12 +26,9 @@ pub struct ReadTask {
 }
 
 impl ReadTask {
-    /// Reads this sample and then the next, if both are in one piece and lie end to end.
-    pub fn joined_with(&self, next: &Self) -> Option<Self> {
-        let (&[(offset, len)], &[(next_offset, more)]) = (&self.extents[..], &next.extents[..]) else {
-            return None;
-        };
-        (offset + len == next_offset).then(|| Self { extents: [(offset, len + more)].into() })
+    /// Where the sample begins in the data file.
+    pub fn offset(&self) -> u64 {
+        self.extents.first().map_or(0, |&(offset, _)| offset)
     }
 
     pub fn run(&self, disk: &dyn Disk, offset: u64, into: &mut [u8]) -> io::Result<()> {
@@ -56,19 +53,40 @@ impl LabelTask {
         disk.read_ahead(File::Data, &mut short().flat_map(|held| held.extents.iter().copied()));
     }
 
-    /// Each label, with how to read its sample. Those that cannot be read are left out.
-    pub fn run(mut self, disk: &dyn Disk) -> Vec<(Label, ReadTask)> {
-        self.copies.sort_unstable_by_key(|held| held.slot);
-        let mut index = Reader::expecting(disk, self.copies.iter().map(|held| held.slot));
-        let label = |held: Held| {
-            let IndexRecord { sample, hash, key, extents, .. } = index.record_of(&held).ok()??;
-            Some((
-                Label { sample: sample.sample()?, size: total_len(&extents), hash, key: key.into_owned() },
-                ReadTask { extents },
-            ))
-        };
-        self.copies.into_iter().filter_map(label).collect()
+    pub fn samples(&self) -> impl Iterator<Item = SampleId> + Clone {
+        self.copies.iter().map(|held| held.sample.greatest_sample())
     }
+
+    /// Keeps the samples whose sizes pass the test.
+    pub fn retain(&mut self, mut test: impl FnMut(u64) -> bool) {
+        self.copies.retain(|held| test(total_len(&held.extents)));
+    }
+
+    /// Shows `found` each label that can be read, with its place among [`Self::samples`] and how to read its sample.
+    pub fn run(&self, disk: &dyn Disk, mut found: impl FnMut(usize, RecordLabel, ReadTask)) {
+        let by_slot = by_slot(&self.copies);
+        let mut index = Reader::expecting(disk, by_slot.iter().map(|&(slot, _)| slot));
+        for nth in by_slot.into_iter().map(|(_, nth)| nth as usize) {
+            if let Ok(Some(IndexRecord { sample, hash, key, extents, .. })) =
+                index.record_of(&self.copies[nth])
+            {
+                let label = RecordLabel {
+                    record: sample,
+                    size: total_len(&extents),
+                    hash,
+                    key: RecordKey::from_slice(&key),
+                };
+                found(nth, label, ReadTask { extents });
+            }
+        }
+    }
+}
+
+/// The slot of each copy and its place among them, in the order of the index.
+fn by_slot(copies: &[Held]) -> Vec<(Slot, u32)> {
+    let mut slots = Vec::from_iter(copies.iter().map(|held| held.slot).zip(0..));
+    slots.sort_unstable_by_key(|&(slot, _)| slot.start);
+    slots
 }
 
 /// Reads samples back, and holds each against the hash in its record.
@@ -159,8 +177,7 @@ impl DescribeTask {
 
     /// Shows `found` each record that can be read, with the number of samples that were added before it.
     pub fn run(self, disk: &dyn Disk, mut found: impl FnMut(usize, Description<&[u8]>)) -> Described {
-        let mut by_slot = Vec::from_iter(self.copies.iter().map(|held| held.slot).zip(0_u32..));
-        by_slot.sort_unstable_by_key(|&(slot, _)| slot.start);
+        let by_slot = by_slot(&self.copies);
         let mut copies = Vec::from_iter(self.copies.into_iter().map(|held| (held, Ok(None))));
         let mut index = Reader::expecting(disk, by_slot.iter().map(|&(slot, _)| slot));
         for (_, number) in by_slot {

@@ -38,21 +38,16 @@ impl Vouchers {
         self.filed = SampleTable::new(recent.iter().copied());
     }
 
-    /// Leaves out the samples that have none.
-    pub fn of(&mut self, samples: &[SampleId]) -> Vec<(SampleId, Voucher)> {
-        self.filed.prefetch(samples.iter().copied());
-        let (mut found, mut unfiled) = (Vec::with_capacity(samples.len()), Vec::new());
-        for &sample in samples {
-            match self.filed.get(sample).next() {
-                Some(voucher) => found.push((sample, voucher)),
-                None => unfiled.push(sample),
-            }
-        }
-        if !unfiled.is_empty() && self.recent.len() <= MOST_SEARCHED {
+    /// The default stands for none.
+    pub fn of(&mut self, samples: impl Iterator<Item = SampleId> + Clone) -> Vec<Voucher> {
+        self.filed.prefetch(samples.clone());
+        let mut found =
+            Vec::from_iter(samples.clone().map(|it| self.filed.get(it).next().unwrap_or_default()));
+        if found.contains(&Voucher::default()) && self.recent.len() <= MOST_SEARCHED {
             self.recent.sort_by_key(|&(sample, _)| sample);
-            for sample in unfiled {
+            for (sample, found) in samples.zip(&mut found).filter(|(_, it)| **it == Voucher::default()) {
                 let up_to = &self.recent[..self.recent.partition_point(|it| it.0 <= sample)];
-                found.extend(up_to.last().filter(|it| it.0 == sample));
+                *found = up_to.last().filter(|it| it.0 == sample).map_or(*found, |it| it.1);
             }
         }
         found

@@ -1,20 +1,18 @@
 //! Reading samples for another worker. They are not hashed here, since that worker must do so anyway.
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use reshuffle_node::LinkId;
-use reshuffle_plan::{SHORT_SAMPLE_BYTES, SampleId};
 use reshuffle_store::{
     Disk,
-    tasks::{LabelTask, ReadTask},
+    tasks::{LabelTask, Neighbours},
 };
 use reshuffle_wire::{block::Header, message, peer::FromPeer, pool::Pool, voucher::Voucher};
-use rustc_hash::FxHashMap;
-use smallvec::smallvec;
 
 pub struct ServeTask {
     pub caller: LinkId,
     pub labels: LabelTask,
-    pub vouchers: Vec<(SampleId, Voucher)>,
+    /// One for each sample of `labels`.
+    pub vouchers: Vec<Voucher>,
     pub stripe: u32,
     pub buffers: Pool,
 }
@@ -29,37 +27,26 @@ pub struct Served {
 impl ServeTask {
     /// Leaves out what cannot be read. The caller then turns to a sender.
     pub fn run(self, disk: &dyn Disk) -> Served {
-        let (mut heads, mut to_read) = (Vec::new(), Vec::new());
-        let vouchers = FxHashMap::from_iter(self.vouchers);
+        let (mut heads, mut to_read) = (Vec::new(), Vec::with_capacity(self.vouchers.len()));
         self.labels.read_ahead(disk);
-        for (label, read) in self.labels.run(disk) {
-            let voucher = vouchers.get(&label.sample).copied().unwrap_or_default();
-            let header = Header::new(vec![label], smallvec![1], self.stripe);
-            if header.stripe < header.stripes() {
-                let start = heads.len();
-                header.write(&mut heads);
-                to_read.push((
-                    start..heads.len(),
-                    header.span(0).start,
-                    header.payload_bytes(),
-                    read,
-                    voucher,
-                ));
+        self.labels.run(disk, |nth, label, read| {
+            let start = heads.len();
+            if let Some(span) = Header::write_single(&label, self.stripe, &mut heads) {
+                let bytes = (span.end - span.start) as usize;
+                to_read.push((start..heads.len(), span.start, bytes, read, self.vouchers[nth]));
             }
-        }
+        });
+        to_read.sort_by_key(|(.., read, _)| read.offset());
         let payload_bytes: usize = to_read.iter().map(|(_, _, bytes, ..)| bytes).sum();
         let (mut buffer, mut listed, mut end) =
             (self.buffers.take(heads.len() + payload_bytes), Vec::new(), 0);
-        let mut ahead = Bytes::new();
+        let mut near = Neighbours::default();
         for (number, &(ref head, offset, bytes, ref read, voucher)) in to_read.iter().enumerate() {
-            if ahead.is_empty() && self.stripe == 0 {
-                ahead = read_run(disk, to_read[number..].iter().map(|(_, _, bytes, read, _)| (*bytes, read)))
-                    .unwrap_or_default();
-            }
+            let later = to_read[number + 1..].iter().map(|(.., read, _)| read);
             let length = head.len() + bytes;
             let (into_head, into_payload) = buffer[end..end + length].split_at_mut(head.len());
             into_head.copy_from_slice(&heads[head.clone()]);
-            if ahead.try_copy_to_slice(into_payload).is_ok() || read.run(disk, offset, into_payload).is_ok() {
+            if near.read(disk, read, later, into_payload) || read.run(disk, offset, into_payload).is_ok() {
                 listed.push((length as u32, voucher));
                 end += length;
             }
@@ -71,16 +58,4 @@ impl ServeTask {
             unsent: Some([head, self.buffers.share(buffer).slice(..end)]),
         }
     }
-}
-
-/// By one read, the first of these samples as far as they are short and lie end to end. Absent unless those are several.
-fn read_run<'a>(disk: &dyn Disk, samples: impl Iterator<Item = (usize, &'a ReadTask)>) -> Option<Bytes> {
-    let mut short = samples.take_while(|&(bytes, _)| bytes as u64 <= SHORT_SAMPLE_BYTES);
-    let ((mut run_bytes, first), mut run) = (short.next()?, None);
-    for (bytes, read) in short {
-        let Some(longer) = run.as_ref().unwrap_or(first).joined_with(read) else { break };
-        (run, run_bytes) = (Some(longer), run_bytes + bytes);
-    }
-    let (run, mut bytes) = (run?, vec![0; run_bytes]);
-    run.run(disk, 0, &mut bytes).ok().map(|()| bytes.into())
 }
