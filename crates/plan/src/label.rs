@@ -39,7 +39,9 @@ pub type Fingerprint = [u8; 16];
 
 impl RecordLabel {
     /// As [`Label::fingerprint`] of each, side by side. They must be those of samples.
-    pub fn fingerprints<'a>(labels: impl ExactSizeIterator<Item = &'a Self>) -> impl Iterator<Item = Fingerprint> {
+    pub fn fingerprints<'a>(
+        labels: impl ExactSizeIterator<Item = &'a Self>,
+    ) -> impl Iterator<Item = Fingerprint> {
         let mut bytes = Vec::with_capacity(labels.len() * size_of::<Self>());
         let ranges = Vec::from_iter(labels.map(|Self { record, size, hash, key }| {
             let start = bytes.len();

@@ -259,7 +259,9 @@ impl SizeProfile {
         let index = runs.partition_point(|run| run.end <= sample);
         match runs.get(index) {
             Some(run) if run.smallest == run.largest => run.largest,
-            _ => bytes_before_in(runs, index, sample.saturating_add(1)) - bytes_before_in(runs, index, sample),
+            _ => {
+                bytes_before_in(runs, index, sample.saturating_add(1)) - bytes_before_in(runs, index, sample)
+            }
         }
     }
 

@@ -23,8 +23,8 @@ use super::{
     cache::{DiskPlanInput, Readable, SampleCache, lacking_spare_bytes},
     heritage::Heritage,
     tasks::{
-        Begun, ComingSlice, Deal, DiskPool, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner,
-        SlicePlan, Target, Task, ValidationPart,
+        Begun, ComingSlice, Deal, DiskPool, EpochPlan, ExchangePlan, ForeseeTask, Foreseen, PlanOutcome,
+        PlanTask, Planner, SlicePlan, Target, Task, ValidationPart,
     },
     trainers::{ArrivingSlice, Repeats},
 };
@@ -60,6 +60,7 @@ pub struct EpochState {
     has_new_release: bool,
     /// Absent while a task has it.
     planner: Option<Planner>,
+    foresight: Foresight,
     slice: Slice,
     /// Why this worker cannot reach the goal, and the remedy. Meanwhile it keeps what it holds.
     shortfall: Option<String>,
@@ -73,6 +74,14 @@ pub struct EpochState {
     validation: Vec<ValidationPart>,
     /// The slice that the cache was last turned towards, if only by the last process.
     pub coming_slice: Option<ComingSlice>,
+}
+
+/// The work on the slice after the coming one.
+#[derive(Default)]
+struct Foresight {
+    due: Option<ForeseeTask>,
+    is_under_way: bool,
+    found: Option<Foreseen>,
 }
 
 enum Phase {
@@ -131,6 +140,7 @@ impl EpochState {
             phase: Phase::InEffect,
             has_new_release: false,
             planner: Some(Planner::default()),
+            foresight: Foresight::default(),
             slice: Slice::None,
             shortfall: None,
             newcomers: Vec::new(),
@@ -492,6 +502,7 @@ impl EpochState {
             reads_at_random: false,
             target: Target { spec, release, readable, members, goal, leg, is_filling, origin },
             released: None,
+            foreseen: None,
             planner: self.planner.take().unwrap_or_default(),
         })));
     }
@@ -529,9 +540,22 @@ impl EpochState {
             reads_at_random: reads_at_random && self.released().is_some(),
             target: target.clone(),
             released: self.released().cloned(),
+            foreseen: self.foresight.found.take(),
             planner,
         })));
         self.phase = Phase::Planning { is_outdated: false };
+    }
+
+    pub fn foresee_if_due(&mut self, pool: &mut dyn DiskPool) {
+        let is_due = self.is_in_effect() && !self.foresight.is_under_way;
+        if let Some(task) = self.foresight.due.take_if(|_| is_due) {
+            self.foresight.is_under_way = true;
+            pool.submit(Task::Foresee(Box::new(task)));
+        }
+    }
+
+    pub fn finish_foreseeing(&mut self, foreseen: Foreseen) {
+        (self.foresight.is_under_way, self.foresight.found) = (false, Some(foreseen));
     }
 
     pub fn finish_planning(&mut self, planned: PlanOutcome) {
@@ -561,6 +585,7 @@ impl EpochState {
                 exchange: None,
                 begun: self.begun.clone(),
                 validation: self.validation.clone(),
+                foresee: None,
             }));
         }
         match mem::replace(&mut self.phase, Phase::InEffect) {
@@ -587,6 +612,7 @@ impl EpochState {
             |sample: SampleId| cache.plan().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
         self.validation = plan.validation;
         self.coming_slice = plan.coming;
+        (self.foresight.due, self.foresight.found) = (plan.foresee, None);
         let validation =
             BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
         let validation_bytes = validation.iter().copied().map(least_size).fold(0, u64::saturating_add);

@@ -333,6 +333,11 @@ impl Worker {
                     state.finish_recall(*planner);
                 }
             }
+            Done::Foresee(foreseen) => {
+                if let Some(state) = &mut self.state {
+                    state.finish_foreseeing(*foreseen);
+                }
+            }
             Done::FindHolders(task) => self.receiver.peers.finish_task(*task),
             Done::Cache(done) => self.storage.cache_mut().expect(BEGUN).finish(now, done),
             Done::List(listed) => {

@@ -51,12 +51,16 @@ impl<T: Copy + Default> SampleTable<T> {
         // A search would end after a varying number of steps, which the processor mispredicts.
         let before = match self.rows[bucket.start..].first_chunk::<WINDOW>() {
             Some(window) if bucket.len() <= WINDOW => {
-                let is_before = |(at, row): (usize, &(u32, T))| usize::from((at < bucket.len()) & (row.0 < low));
+                let is_before =
+                    |(at, row): (usize, &(u32, T))| usize::from((at < bucket.len()) & (row.0 < low));
                 window.iter().enumerate().map(is_before).sum()
             }
             _ => self.rows[bucket.clone()].partition_point(|row| row.0 < low),
         };
-        self.rows[bucket.start + before..bucket.end].iter().take_while(move |row| row.0 == low).map(|row| row.1)
+        self.rows[bucket.start + before..bucket.end]
+            .iter()
+            .take_while(move |row| row.0 == low)
+            .map(|row| row.1)
     }
 
     /// Brings the rows into the processor's cache. In loops so tight, many loads are under way at once.
@@ -70,8 +74,11 @@ impl<T: Copy + Default> SampleTable<T> {
         // So many buckets in a row share the high half of their ids.
         let (together, buckets) = (1 << (u32::BITS - self.shift), self.starts.len().saturating_sub(1) as u64);
         (0..buckets.div_ceil(together)).flat_map(move |high| {
-            let [start, end] = [high, high + 1].map(|it| self.starts[(it * together).min(buckets) as usize] as usize);
-            self.rows[start..end].iter().map(move |&(low, value)| (SampleId(high << u32::BITS | u64::from(low)), value))
+            let [start, end] =
+                [high, high + 1].map(|it| self.starts[(it * together).min(buckets) as usize] as usize);
+            self.rows[start..end]
+                .iter()
+                .map(move |&(low, value)| (SampleId(high << u32::BITS | u64::from(low)), value))
         })
     }
 

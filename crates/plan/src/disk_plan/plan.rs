@@ -179,7 +179,8 @@ impl DiskPlan {
     /// missing sample of the coming slice that no stream brings.
     pub fn admit(&mut self, record: RecordId, size: u64) -> Option<Cohort> {
         let row = self.accounts.row_of(record).filter(|_| self.given_up.is_empty())?;
-        let Entry { held: false, place: Place::Slice, arrival: None, size: learnt, .. } = self.accounts.at(row)
+        let Entry { held: false, place: Place::Slice, arrival: None, size: learnt, .. } =
+            self.accounts.at(row)
         else {
             return None;
         };

@@ -41,7 +41,8 @@ pub fn finish_chunks(
     first: usize,
     mut found: impl FnMut(usize, ChainingValue),
 ) {
-    let (mut values, mut blocks, mut at) = ([[0; LANES]; 8], Blocks { chunk_number, ..Blocks::default() }, first);
+    let (mut values, mut blocks, mut at) =
+        ([[0; LANES]; 8], Blocks { chunk_number, ..Blocks::default() }, first);
     for (lane, it) in begun.iter().enumerate() {
         values.iter_mut().zip(it.value).for_each(|(words, word)| words[lane] = word);
     }

@@ -252,7 +252,11 @@ impl Pipeline {
             }
             for (sample, offset) in policy.store.placed_from(placed_before) {
                 if policy.plan.is_in_slice(sample) {
-                    self.checks.note_placed(sample, offset, policy.store.verified_in(sample).unwrap_or(round));
+                    self.checks.note_placed(
+                        sample,
+                        offset,
+                        policy.store.verified_in(sample).unwrap_or(round),
+                    );
                     self.arriving.push(sample);
                 }
             }

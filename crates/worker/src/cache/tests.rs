@@ -70,6 +70,7 @@ fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held:
         target,
         planner: Default::default(),
         released: None,
+        foreseen: None,
     };
     task.run().plan
 }

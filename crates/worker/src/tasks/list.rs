@@ -35,7 +35,8 @@ pub struct Listed {
 impl ListTask {
     pub fn run(self, disk: &dyn Disk) -> Listed {
         let Self { list, cause, positions, records } = self;
-        let (mut batch, mut numbers) = (Records::with_capacity(positions.len()), Vec::with_capacity(positions.len()));
+        let (mut batch, mut numbers) =
+            (Records::with_capacity(positions.len()), Vec::with_capacity(positions.len()));
         let records = records.run(disk, |number, Description { key, hash, original_size, extents }| {
             if number < positions.len() {
                 batch.push(&ListEntry { key, hash: &hash, original_size, extents, is_readable: false });

@@ -9,10 +9,11 @@
 //! | open, write, grow or shrink | 1 |
 //! | check | 1 urgent, and as many as decodes in the background |
 //! | list | for each of two slices and two validation parts, 1 that trainers wait for and up to [`MOST_SWEEP_READS`] more |
-//! | sync; recall the released slice, plan, or turn to a plan; find holders; save the record; write the lease | 1 of each |
+//! | sync; recall the released slice, plan, or turn to a plan; foresee the next slice; find holders; save the record; write the lease | 1 of each |
 
 mod braid;
 mod decode;
+mod foresight;
 mod holders;
 mod keepers;
 mod list;
@@ -26,6 +27,7 @@ mod whole_cache;
 pub use self::{
     braid::BraidToDecode,
     decode::{Arrived, ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece},
+    foresight::{ForeseeTask, Foreseen},
     holders::{Candidates, Deal, HoldersTask, RefillPlan},
     list::{ListCause, ListTask, Listed},
     plan::{

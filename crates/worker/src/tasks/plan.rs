@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use twox_hash::XxHash3_64;
 
 use super::{
+    foresight::{ForeseeTask, Foreseen},
     holders::{Deal, RefillPlan},
     keepers::{Holders, inherited, keepers},
     tiles::Tiling,
@@ -69,6 +70,7 @@ pub struct PlanTask {
     pub planner: Planner,
     /// This worker's slice of the readable release, if that has been worked out before.
     pub released: Option<SlicePlan>,
+    pub foreseen: Option<Foreseen>,
 }
 
 pub struct PlanOutcome {
@@ -94,6 +96,8 @@ pub struct EpochPlan {
     pub exchange: Option<ExchangePlan>,
     /// Under the release's membership, and under the target's if that is another.
     pub validation: Vec<ValidationPart>,
+    /// To be run once the cache follows this plan.
+    pub foresee: Option<ForeseeTask>,
 }
 
 /// The positions of a slice whose rounds have begun to arrive.
@@ -176,9 +180,9 @@ pub struct SlicePlan {
 #[derive(Clone)]
 pub struct ComingSlice {
     /// A change of the corpus may give the same portion another slice.
-    spec: JobSpec,
-    portion: Portion,
-    members: Membership,
+    pub(super) spec: JobSpec,
+    pub(super) portion: Portion,
+    pub(super) members: Membership,
     pub plan: SlicePlan,
 }
 
@@ -186,10 +190,18 @@ impl ComingSlice {
     pub fn is_of(&self, spec: &JobSpec, portion: &Portion, members: &Membership) -> bool {
         (&self.spec, &self.portion, &self.members) == (spec, portion, members)
     }
+
+    /// As [`Tiling::tiles`].
+    pub(super) fn tiles(&self, tiling: Tiling, us: WorkerIx, layout: &mut dyn Layout) -> Vec<u16> {
+        let epoch = self.portion.epoch;
+        let owners_after =
+            |after, samples: &_| layout.keepers(epoch.saturating_add(after), Leg::END, samples);
+        tiling.tiles(&self.plan.positions, us, self.members.count(), owners_after)
+    }
 }
 
 impl SlicePlan {
-    fn plain(samples: Vec<SampleId>) -> Self {
+    pub(super) fn plain(samples: Vec<SampleId>) -> Self {
         let (rest, steps, dropped, repeats) = Default::default();
         Self {
             positions: Positions::in_slice(&samples).into(),
@@ -205,7 +217,12 @@ impl SlicePlan {
         self.positions.iter().map(|(sample, _)| sample)
     }
 
-    fn of_readers(spec: &JobSpec, portion: &Portion, members: &Membership, worker: WorkerIx) -> Self {
+    pub(super) fn of_readers(
+        spec: &JobSpec,
+        portion: &Portion,
+        members: &Membership,
+        worker: WorkerIx,
+    ) -> Self {
         let dealing = Dealing::new(spec, members);
         let (samples, table) =
             Grid::new(spec).slice(portion.epoch, dealing.readers(worker), portion.first_step());
@@ -249,9 +266,10 @@ impl PlanTask {
         {
             self.keep_copies(share, &refill.deals, tiling.is_some());
         }
-        if let (Ok(share), Some(coming), Some(tiling)) = (&mut share, &coming, tiling) {
-            self.lay_out(tiling, share, coming, exchange.as_mut().map_or(&mut [], |it| &mut it.sources));
-        }
+        let foresee =
+            share.as_mut().ok().zip(coming.as_ref().zip(tiling)).and_then(|(share, (coming, tiling))| {
+                self.lay_out(tiling, share, coming, exchange.as_mut().map_or(&mut [], |it| &mut it.sources))
+            });
         let plan = EpochPlan {
             begun: self.begun(released.as_ref()),
             released,
@@ -262,6 +280,7 @@ impl PlanTask {
             newcomers,
             exchange,
             validation: self.validation(),
+            foresee,
         };
         PlanOutcome { planner: self.planner, plan }
     }
@@ -313,22 +332,26 @@ impl PlanTask {
         pays.then_some(if self.is_disk_memory { Tiling::IN_MEMORY } else { Tiling::ON_A_DISK })
     }
 
+    /// Returns the task that works out the slice after this one.
     fn lay_out(
         &mut self,
         tiling: Tiling,
         share: &mut Share,
         coming: &ComingSlice,
         sources: &mut [Source],
-    ) -> Option<()> {
+    ) -> Option<ForeseeTask> {
         let ComingSlice { portion, members, plan, .. } = coming;
         let (next, us) = (portion.epoch.checked_add(1)?, members.index_of(&self.worker)?);
-        let layout = self.planner.layout_for(&self.spec, members);
-        let owners_after = |stay, samples: &_| layout.keepers(next.saturating_add(stay), Leg::END, samples);
-        share.tiles = tiling.tiles(&plan.positions, us, members.count(), owners_after);
+        let tiles = match self.foreseen.take().filter(|it| it.slice.is_of(&self.spec, portion, members)) {
+            Some(foreseen) => foreseen.tiles,
+            None => coming.tiles(tiling, us, self.planner.layout_for(&self.spec, members)),
+        };
+        share.tiles = plan.ascending().zip(tiles).collect();
         for source in sources {
             tiling.sort_by_band(&mut source.samples, &plan.positions, plan.samples.len());
         }
-        Some(())
+        let (spec, members) = (self.spec.clone(), members.clone());
+        (spec.rounds() == 1).then_some(ForeseeTask { spec, epoch: next, members, us, tiling })
     }
 
     fn begun(&self, released: Option<&SlicePlan>) -> Option<Begun> {
@@ -531,9 +554,9 @@ impl PlanTask {
     }
 
     fn slice_of(&mut self, portion: &Portion, members: &Membership) -> Option<SlicePlan> {
-        if let Some(coming) = self.planner.coming.as_ref().filter(|it| it.is_of(&self.spec, portion, members))
-        {
-            return Some(coming.plan.clone());
+        let mut known = self.planner.coming.iter().chain(self.foreseen.as_ref().map(|it| &it.slice));
+        if let Some(known) = known.find(|it| it.is_of(&self.spec, portion, members)) {
+            return Some(known.plan.clone());
         }
         let worker = members.index_of(&self.worker)?;
         self.check_memory(members, Stream::Step).ok()?;

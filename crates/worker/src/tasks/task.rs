@@ -12,6 +12,7 @@ use reshuffle_wire::local::LeaseNote;
 
 use super::{
     decode::{DecodeTask, Decoded},
+    foresight::{ForeseeTask, Foreseen},
     holders::HoldersTask,
     list::{ListTask, Listed},
     plan::{PlanOutcome, PlanTask, Planner},
@@ -55,6 +56,7 @@ pub enum Task {
     Turn(Box<TurnTask>),
     Plan(Box<PlanTask>),
     Recall(Box<PlanTask>),
+    Foresee(Box<ForeseeTask>),
     FindHolders(Box<HoldersTask>),
     Decode(DecodeTask),
     Write(WriteTask),
@@ -74,6 +76,7 @@ pub enum Done {
     Turn(Box<TurnTask>),
     Plan(Box<PlanOutcome>),
     Recall(Box<Planner>),
+    Foresee(Box<Foreseen>),
     FindHolders(Box<HoldersTask>),
     Cache(CacheDone),
     List(Listed),
@@ -103,7 +106,7 @@ pub enum Priority {
 }
 
 impl Task {
-    pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 7;
+    pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 8;
 
     /// As [`Self::run`], for a thread that can `send` a message on a link. That spares the loop an answer to a peer.
     pub fn run_and_send(self, disk: &dyn Disk, send: impl FnOnce(LinkId, [Bytes; 2])) -> Done {
@@ -123,6 +126,7 @@ impl Task {
             Self::Turn(task) => Done::Turn(task.run()),
             Self::Plan(task) => Done::Plan(Box::new(task.run())),
             Self::Recall(task) => Done::Recall(Box::new(task.recall())),
+            Self::Foresee(task) => Done::Foresee(Box::new(task.run())),
             Self::FindHolders(task) => Done::FindHolders(task.run()),
             Self::Decode(task) => Done::Cache(CacheDone::Decode(task.run(disk))),
             Self::Write(task) => Done::Cache(CacheDone::Write(task.run(disk))),

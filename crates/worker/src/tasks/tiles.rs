@@ -4,7 +4,8 @@
 //! has the samples of one *band* of positions that go to one *column* of consecutive callers. So trainers can read a band
 //! ahead, and callers that come at the same time share their pages. See `journal/tiles.md`.
 //!
-//! A sample that stays for further epochs lies with those that stay just as long. So a tile is always freed whole.
+//! A sample *stays* on the disk if one of the next two slices has it again, since the last slice is freed only as the next
+//! but one is planned. It lies with those that stay just as long, so that a tile is always freed whole.
 
 use reshuffle_plan::{Departure, SampleId, WorkerIx};
 
@@ -12,12 +13,24 @@ use crate::sample_table::Positions;
 
 /// Samples that stay are told apart for as long as they are more than this part of the slice, and for so many epochs.
 const FEW_STAYING_DIVISOR: usize = 256;
-const LONGEST_STAY: usize = 8;
+const LONGEST_STAY: u8 = 8;
 
 #[derive(Clone, Copy)]
 pub struct Tiling {
     bands: usize,
     columns: usize,
+}
+
+/// What is known so far of a sample that may stay.
+#[derive(Clone, Copy)]
+struct Fate {
+    /// Its place among the slice's samples in ascending order.
+    nth: u32,
+    band: u8,
+    /// That of the first worker to come for it, or 0.
+    column: u8,
+    /// So many epochs on, our slice has it again.
+    stay: u8,
 }
 
 impl Tiling {
@@ -26,41 +39,55 @@ impl Tiling {
     /// Trainers gain nothing from bands there, but a caller with a column of its own is served by fewer system calls.
     pub const IN_MEMORY: Self = Self { bands: 1, columns: 32 };
 
-    /// In ascending order of sample. `owners_after` tells which of so many `workers` has each of some samples once
-    /// they have stayed for so many epochs.
+    /// For the slice's samples in ascending order. `owners_after` tells which of so many `workers` has each of some
+    /// samples so many epochs on.
     pub fn tiles(
         self,
         slice: &Positions,
         us: WorkerIx,
         workers: u32,
         mut owners_after: impl FnMut(u64, &[SampleId]) -> Vec<Option<WorkerIx>>,
-    ) -> Vec<(SampleId, u16)> {
+    ) -> Vec<u16> {
         // Each worker visits the next in the membership first, so our first caller is the one before us.
         let others = (workers as usize - 1).max(self.columns - 1);
-        let column_of = |owner| (((us + workers - owner) % workers) as usize * (self.columns - 1)).div_ceil(others);
-        let columns = Vec::from_iter((0..workers).map(column_of));
-        let (mut samples, mut staying, mut tiles) = (Vec::new(), Vec::new(), Vec::with_capacity(slice.len()));
+        let turn_of = |owner| ((us + workers - owner) % workers) as usize;
+        let columns =
+            Vec::from_iter((0..workers).map(|it| (turn_of(it) * (self.columns - 1)).div_ceil(others) as u8));
+        let (mut samples, mut open) = (Vec::with_capacity(slice.len()), Vec::with_capacity(slice.len()));
         slice.iter().enumerate().for_each(|(nth, (sample, position))| {
             samples.push(sample);
-            staying.push((nth as u32, self.band(position, slice.len()) as u8));
-            tiles.push((sample, 0));
-        });
-        for stay in 0..LONGEST_STAY {
-            let mut owners = owners_after(stay as u64, &samples).into_iter();
-            staying.retain(|&(nth, band)| {
-                let Some(owner) = owners.next().flatten() else { return false };
-                // Bands leave no tiles over for the columns of those that stay.
-                let column = if stay == 0 || self.bands == 1 { columns[owner as usize] } else { 0 };
-                let stay = stay + usize::from(owner == us && stay > 0);
-                tiles[nth as usize].1 = Departure::tile_at(stay * self.columns + column, band.into());
-                owner == us
+            open.push(Fate {
+                nth: nth as u32,
+                band: self.band(position, slice.len()) as u8,
+                column: 0,
+                stay: 0,
             });
-            if staying.len() <= slice.len() / FEW_STAYING_DIVISOR {
+        });
+        let mut tiles = vec![0; slice.len()];
+        for after in 1..=LONGEST_STAY {
+            let (owners, mut left) = (owners_after(after.into(), &samples), 0);
+            for (at, owner) in owners.into_iter().enumerate() {
+                let mut fate = open[at];
+                fate.stay = if owner == Some(us) { after } else { fate.stay };
+                fate.column =
+                    if fate.column == 0 { owner.map_or(0, |it| columns[it as usize]) } else { fate.column };
+                tiles[fate.nth as usize] = self.tile(fate);
+                (open[left], samples[left]) = (fate, samples[at]);
+                left += usize::from(after - fate.stay < 2);
+            }
+            open.truncate(left);
+            samples.truncate(left);
+            if left <= slice.len() / FEW_STAYING_DIVISOR {
                 break;
             }
-            samples = staying.iter().map(|&(nth, _)| tiles[nth as usize].0).collect();
         }
         tiles
+    }
+
+    fn tile(self, Fate { band, column, stay, .. }: Fate) -> u16 {
+        // Bands leave no tiles over for the columns of those that stay.
+        let column = if stay == 0 || self.bands == 1 { column } else { 0 };
+        Departure::tile_at(usize::from(stay) * self.columns + usize::from(column), band.into())
     }
 
     /// Puts the samples that one owner will be asked for in the order of their bands, so that a write has few tiles.

@@ -78,7 +78,11 @@ pub struct Checks {
 enum Running {
     SideInformation,
     /// `plans` is [`Policy::plans`] as it began.
-    Slice { oldest_hash: Round, bytes: u64, plans: u64 },
+    Slice {
+        oldest_hash: Round,
+        bytes: u64,
+        plans: u64,
+    },
     Afterwards,
 }
 
