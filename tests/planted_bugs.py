@@ -51,6 +51,7 @@ FIRST_SEEDS = {
     "mixtures between peers": 202_000_000_000,
     "changes of the corpus": 400_000_000_000,
     "changes behind cuts": 413_000_000_000,
+    "mixes": 600_500_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow senders": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
@@ -96,6 +97,16 @@ BUGS = {
             "let most = policy.plan.budget_bytes().min(",
             "let most = (policy.plan.budget_bytes() << u32::from(policy.plan.has_xors())).min(",
         ),
+    ],
+    "take a source's place in its rows from the present mix alone": [
+        (
+            "plan/src/grid/schedule.rs",
+            "self.of_source.rows_before(epoch) +",
+            "u128::from(self.of_source.rows_in(epoch)) * u128::from(epoch) +",
+        )
+    ],
+    "keep a release that was made under another mix": [
+        ("master/src/roster.rs", "it.additions(), it.schedule())", "it.additions())")
     ],
     "resume a step too early": [
         ("plan/src/grid/table.rs", "if step >= from_step", "if step + 1 >= from_step")
@@ -452,6 +463,8 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "take a source's place in its rows from the present mix alone",
+    "keep a release that was made under another mix",
     "repeat no late fetch",
     "refill from no last owner",
     "refill from senders",
@@ -494,6 +507,7 @@ FOR_THE_SIMULATION_ONLY = {
 }
 # A bug whose name matches is looked for only in that kind of job, since the others never run its code.
 ONLY_IN = {
+    r"\bmix\b": "mixes",
     "late fetch": "slow senders",
     "refill": "refills",
     "a stored XOR": "damage with readers",

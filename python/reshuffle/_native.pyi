@@ -6,8 +6,9 @@ from typing_extensions import Self
 
 VERSION: str
 
+_Mixes: TypeAlias = list[tuple[int, str, dict[str, int]]]
 _Job: TypeAlias = tuple[
-    str, int, list[str], int | None, bool, list[str], tuple[int, int], int | None, int | None, int, int
+    str, int, list[str], int | None, bool, list[str], tuple[int, int], int | None, int | None, int, int, _Mixes
 ]
 
 def unpack_row(packed: bytes, decode: Callable[[str, bytes], Any]) -> Any: ...
@@ -48,6 +49,8 @@ class Slice:
     def worker(self) -> str: ...
     @property
     def stamp(self) -> str: ...
+    @property
+    def mixes(self) -> _Mixes: ...
     @property
     def drops(self) -> list[tuple[int, int]]: ...
     def has_dropped_all(self, samples: list[int]) -> bool: ...

@@ -5,7 +5,7 @@ import os
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from reshuffle import _native
 from reshuffle._checkpoint import (
@@ -53,6 +53,8 @@ class Job:
     """The job's `--rounds`."""
     first_step: int = 0
     """With readers, the step from which the last epoch was released. It is 0 unless that was resumed."""
+    mixes: list[tuple[int, str, dict[str, int]]] = field(default_factory=list)
+    """For each `--mix`, in order: its first epoch, its value, and a reader's samples an epoch by source."""
 
 
 class Worker:

@@ -125,6 +125,11 @@ impl Slice {
         &self.header.changes
     }
 
+    /// The mixes of the launch that has handed it out.
+    pub fn schedule(&self) -> Option<&reshuffle_plan::grid::Schedule> {
+        self.header.schedule.as_ref()
+    }
+
     /// It says what has changed by now. See [`LeaseNote`](reshuffle_wire::local::LeaseNote).
     pub fn lease_file(&self) -> &Path {
         &self.header.lease_file

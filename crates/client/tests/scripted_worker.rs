@@ -73,6 +73,7 @@ impl Machine {
     fn listing(&self, entry: impl Into<Option<Entry>>) -> Vec<Answer> {
         let header = SliceHeader {
             epoch_offset: 0,
+            schedule: None,
             lease: LEASE,
             job: JobId([1; 16]),
             serial: 1,

@@ -67,6 +67,7 @@ pub fn warnings(
     disks: &[DiskLimit],
     transport: Transport,
 ) -> Vec<Warning> {
+    let spec = &spec.like_the_heaviest_mix();
     let disk = typical_disk(spec, members.count(), disks);
     let training = JobSpec { sizes: spec.sizes.clone().without_validation(), ..spec.clone() };
     let (sizes, rates) = (&|sample| spec.sizes.estimate(sample), Rates::of_link(1));

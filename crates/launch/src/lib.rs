@@ -228,7 +228,7 @@ impl Launch {
             start.follows.first().filter(|_| start.roles.has(NodeKind::Master)).unwrap_or(&start.launch);
         let Some((spec, last)) = self.folder.last_epoch(*since) else { return };
         let next = last.saturating_add(1);
-        if spec.grid.is_some_and(|grid| is_of_use(&grid, next)) {
+        if spec.grid.is_some_and(|grid| grid.schedule.is_none() && is_of_use(&grid, next)) {
             logging::notice(&format!(
                 "a job with another --order-seed begins where these disks stand if it has --epoch-offset {next}"
             ));

@@ -224,7 +224,7 @@ impl Launch {
 
     pub(super) fn settings(&self) -> Settings {
         let (args, mut job) = (&self.args, self.args.job.clone());
-        job.grid.repeat.sort_by(|a, b| a.0.cmp(&b.0));
+        job.grid = job.grid.canonical();
         let [name, job] =
             [words(&args.job_name), words(&job)].map(|it| it.expect("these flags hold no paths"));
         let corpus = vec!["--corpus".into(), args.location().to_string()];

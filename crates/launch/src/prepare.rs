@@ -494,6 +494,12 @@ impl Launch {
         if roles.has_first_master() && found.advised_on != *disks {
             let adviser = Adviser::new(&self.args.job.resuming(Some(job.scheme)), manifest)?;
             let is_new_job = earlier_jobs.iter().all(|earlier| earlier.job != job);
+            if found.advised_on.is_empty() {
+                adviser.report_mixes(
+                    stored.changed.iter().chain(kept_job),
+                    is_new_job && !self.args.has_etcd(),
+                )?;
+            }
             for warning in adviser.before_start(&Membership::numbered(disks.len())?, disks, is_new_job)? {
                 logging::warning(&warning.to_string());
             }

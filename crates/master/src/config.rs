@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use reshuffle_node::Exit;
 use reshuffle_plan::{
     JobSpec, Membership,
-    grid::{GridKey, OrderKey},
+    grid::{GridKey, OrderKey, Schedule},
 };
 use reshuffle_wire::{
     control::{LaunchId, LinkSettings, MasterId, RunId},
@@ -76,6 +76,8 @@ pub struct Expected {
     pub order_seed: Option<u64>,
     /// Likewise.
     pub epoch_offset: Option<u64>,
+    /// Likewise, but for its first mix, and the job stays the same.
+    pub schedule: Option<Schedule>,
     /// The manifest's digest.
     pub corpus: Option<[u8; 32]>,
     /// The digests that the same files had under earlier versions' rules. A job that has begun keeps its own.
@@ -88,6 +90,7 @@ impl Expected {
             request: Request::exactly(&JobKey::of(spec)),
             order_seed: spec.grid.as_ref().map(|grid| grid.order_seed),
             epoch_offset: spec.grid.as_ref().map(|grid| grid.epoch_offset),
+            schedule: spec.schedule().cloned(),
             corpus: Some(spec.corpus),
             ..Self::default()
         }
@@ -98,7 +101,10 @@ impl Expected {
         let recorded = spec.grid.as_ref()?.order_key();
         let order_seed = self.order_seed.unwrap_or(recorded.order_seed);
         let epoch_offset = self.epoch_offset.unwrap_or(recorded.epoch_offset);
-        Some(OrderKey { order_seed, epoch_offset }).filter(|wanted| *wanted != recorded)
+        let is_other =
+            |own: &Schedule| recorded.schedule.as_ref().is_some_and(|it| !it.means_the_same_as(own));
+        let schedule = self.schedule.clone().filter(is_other).or_else(|| recorded.schedule.clone());
+        Some(OrderKey { order_seed, epoch_offset, schedule }).filter(|wanted| *wanted != recorded)
     }
 
     fn contradiction(

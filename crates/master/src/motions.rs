@@ -37,8 +37,16 @@ impl Master {
         if led_in != Some(record.number.term) && record.number.term > Term(1) {
             self.director.note(now, format!("a master took over in term {}", record.number.term));
         }
-        if led_in.is_none() && self.config.expected.other_order_than(&record.payload.spec).is_some() {
+        if led_in.is_none()
+            && let Some(wanted) = self.config.expected.other_order_than(&record.payload.spec)
+        {
             let (spec, offset) = (&record.payload.spec, record.payload.spec.epoch_offset());
+            if let Some(schedule) = spec.schedule().filter(|&it| Some(it) != wanted.schedule.as_ref()) {
+                return out.fail(format!(
+                    "the job is running with {}; give those or, to change its mixes, stop every worker first",
+                    schedule.to_flags()
+                ));
+            }
             return out.fail(format!(
                 "the job is running with --order-seed {} --epoch-offset {offset}; give those or, to begin a second \
                  job, stop every worker first",
@@ -77,6 +85,10 @@ impl Master {
         }
         let (purpose, motion) =
             self.next_motion(now).filter(|(_, it)| self.knows_the_changes(now, it.quorum)).unzip();
+        // Only now are all of the job's additions known.
+        if let Some(Err(error)) = motion.as_ref().map(|it| it.decisions.spec.check_mixes()) {
+            return out.fail(error.to_string());
+        }
         if self.council.put(now, motion, out) {
             self.proposed = purpose;
             match purpose {

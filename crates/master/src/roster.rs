@@ -75,8 +75,8 @@ pub fn with_spec(mut decided: Decisions, spec: JobSpec) -> Decisions {
     Decisions { spec, ..decided }
 }
 
-/// For a job whose workers have all been started anew, perhaps to read in another order. Its new trainers must not be
-/// handed a release that was made in the old order. And its disks may be from before some changes of its corpus.
+/// For a job whose workers have all been started anew, perhaps to read in another order or with other mixes. Its new
+/// trainers must not be handed a release that was made with the old. And its disks may be from before some changes of its corpus.
 pub fn started_anew(
     mut decided: Decisions,
     complete: Option<&JobSpec>,
@@ -87,11 +87,13 @@ pub fn started_anew(
     let mut spec = completed.unwrap_or_else(|| decided.spec.clone());
     if let Some((grid, order)) = spec.grid.as_mut().zip(order) {
         (grid.order_seed, grid.epoch_offset) = (order.order_seed, order.epoch_offset);
+        grid.schedule = order.schedule;
     }
     if decided.spec.order_id() != spec.order_id() {
         decided.frontier = Some(spec.epoch_offset());
     }
-    if (decided.spec.order_id(), decided.spec.additions()) != (spec.order_id(), spec.additions()) {
+    let [old, new] = [&decided.spec, &spec].map(|it| (it.order_id(), it.additions(), it.schedule()));
+    if old != new {
         let roster = &mut decided.roster;
         roster.launch = EffectiveLaunch { after_serial: serial, has_other_members: true, ..roster.launch };
     }

@@ -79,18 +79,23 @@ impl JobSpec {
     /// Whether each epoch reads every sample once, and is delivered whole.
     pub fn has_plain_epochs(&self) -> bool {
         let is_plain = |source: &Source| source.weight == Weight::ONE;
-        self.grid.as_ref().is_none_or(|grid| grid.rounds == 1 && grid.sources.iter().all(is_plain))
+        self.grid.as_ref().is_none_or(|grid| {
+            grid.rounds == 1 && grid.schedule.is_none() && grid.sources.iter().all(is_plain)
+        })
     }
 
-    /// In so many epochs every sample is read.
+    /// In so many epochs every sample is read. Under mixes, if the first were to last.
     pub fn epochs_a_pass(&self) -> u64 {
-        let sources = self.grid.iter().flat_map(|grid| &grid.sources);
-        sources.map(|it| Weight::ONE.millionths().div_ceil(it.weight.millionths()).into()).max().unwrap_or(1)
+        let weights = self.grid.iter().flat_map(|grid| grid.sources.iter().map(|it| grid.weight_in(0, it)));
+        weights.map(|it| Weight::ONE.millionths().div_ceil(it.millionths()).into()).max().unwrap_or(1)
     }
 
-    /// What trainers read in an average epoch.
+    /// What trainers read in an average epoch. Under mixes, in one of the heaviest.
     pub fn epoch_bytes(&self) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.bytes() };
+        if let Some(heaviest) = self.epoch_bytes_by_mix().into_iter().max() {
+            return heaviest;
+        }
         let sources = grid.sources_of(&self.sizes).into_iter();
         sources.map(|(it, ids)| it.weight.times(self.sizes.estimate_range(ids))).fold(0, u64::saturating_add)
     }
@@ -100,6 +105,10 @@ impl JobSpec {
     pub fn fills_every_epoch(&self) -> bool {
         if self.rounds() > 1 || self.epoch_bytes() <= self.sizes.bytes() {
             return false;
+        }
+        // Nothing is coded, so all that is read would be sent.
+        if self.schedule().is_some() {
+            return true;
         }
         let grid = Grid::new(self);
         let sent_bytes = |band: Band| {
@@ -112,6 +121,9 @@ impl JobSpec {
     /// About how many samples all readers draw in an epoch.
     pub fn epoch_samples(&self) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.samples() };
+        if let Some(schedule) = &grid.schedule {
+            return u64::from(schedule.steps()) * u64::from(grid.readers);
+        }
         grid.sources_of(&self.sizes).into_iter().map(|(it, _)| it.weight.times(it.samples)).sum()
     }
 
@@ -128,6 +140,9 @@ impl JobSpec {
     /// validation split. With readers, that is four standard deviations and the largest sample above the mean.
     pub fn ample_disk(&self, workers: u32) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.ample_disk(workers) };
+        if let Some(most) = self.like_each_mix().map(|it| it.ample_disk(workers)).max() {
+            return most;
+        }
         let (mut count, mut bytes, mut variance) = (0.0, 0.0, 0.0);
         let (own_readers, mut most_samples) = (f64::from(grid.readers.div_ceil(workers)), 0.0);
         let own_share = own_readers / f64::from(grid.readers);
@@ -184,6 +199,9 @@ impl JobSpec {
 
     /// Ends the error for a disk that is too small, with the flags of a job in rounds that would fit. Empty if none would.
     pub fn flags_that_fit(&self, disk_bytes: u64, workers: u32) -> String {
+        if self.schedule().is_some() {
+            return "; or begin a job with a lower --epoch-samples".into();
+        }
         let samples = self.sizes.samples();
         let readers = self.grid.as_ref().map_or(GridSpec::advised_readers(samples, workers), |it| it.readers);
         let (own, steps) = (readers.div_ceil(workers), samples.div_ceil(readers.into()));
@@ -247,6 +265,7 @@ impl JobSpec {
 
     fn suits_its_scheme(&self) -> bool {
         match &self.grid {
+            Some(grid) if grid.schedule.is_some() && self.scheme != SchemeKind::Uncoded => false,
             Some(grid) => SchemeKind::WITH_READERS.contains(&self.scheme) && grid.check(&self.sizes).is_ok(),
             None => self.scheme != SchemeKind::Grid && self.sizes.all_samples() <= NarrowId::MAX.into(),
         }

@@ -19,6 +19,9 @@ const MOST_COPIES: f64 = 40.0;
 impl JobSpec {
     /// For a worker with the most readers.
     pub fn worker_memory_bytes(&self, workers: u32, stream: Stream) -> u64 {
+        if let Some(most) = self.like_each_mix().map(|it| it.worker_memory_bytes(workers, stream)).max() {
+            return most;
+        }
         let part = self.grid.as_ref().map_or(1.0 / f64::from(workers), |grid| {
             f64::from(grid.readers.div_ceil(workers.max(1))) / f64::from(grid.readers)
         });

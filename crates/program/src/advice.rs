@@ -8,7 +8,11 @@ use reshuffle_forecast::{KeyBytes, Transport, Warning, warnings};
 use reshuffle_plan::{DiskLimit, JobSpec, Membership};
 use reshuffle_wire::multicast::MIN_MTU;
 
-use crate::flags::{JobFlags, check_spec};
+use crate::{
+    flags::{JobFlags, check_spec},
+    logging,
+    mix_report::MixReport,
+};
 
 pub struct Adviser {
     spec: JobSpec,
@@ -28,6 +32,26 @@ impl Adviser {
             transport: job.transport_to_forecast()?,
             keeps_spare: job.keep_spare,
         })
+    }
+
+    /// Prints what the mixes read, if the job has any. `changed` has its copies that have added or dropped samples. A job that
+    /// `is_new` has no others, so this fails if its mixes name a source that those lack. Otherwise only its master can tell.
+    pub fn report_mixes<'a>(
+        &self,
+        changed: impl IntoIterator<Item = &'a JobSpec>,
+        is_new: bool,
+    ) -> Result<()> {
+        let copies =
+            changed.into_iter().filter(|it| it.is_same_job(&self.spec) && self.spec.schedule().is_some());
+        let spec = copies.fold(self.spec.clone(), |all, more| all.with_changes_of(more, 0));
+        match spec.check_mixes() {
+            Err(error) if is_new => bail!(error),
+            Err(_) => {}
+            Ok(()) => MixReport::of(&spec)
+                .iter()
+                .for_each(|report| report.to_string().lines().for_each(logging::notice)),
+        }
+        Ok(())
     }
 
     /// The warnings to show. Fails if the job has yet to begin, and its settings contradict each other.

@@ -12,7 +12,7 @@ use reshuffle_corpus::{Location, Manifest, Synthetic};
 use reshuffle_forecast::Multicast;
 use reshuffle_master::identity::{GivesUp, Insisted, Job, Origin, Request};
 use reshuffle_multicast::groups::Groups;
-use reshuffle_plan::{DiskLimit, JobId, JobSpec, Membership, SchemeKind};
+use reshuffle_plan::{DiskLimit, JobId, JobSpec, Membership, SchemeKind, grid::GridSpec};
 use reshuffle_shell::ledger::etcd;
 use reshuffle_wire::{
     control::{LinkSettings, Loss},
@@ -186,6 +186,7 @@ impl JobFlags {
     pub fn scheme(&self) -> SchemeKind {
         // Nothing is coded between peers, so the shuffles may as well be independent.
         self.scheme.unwrap_or(match (self.transport, self.grid.readers) {
+            _ if !self.grid.mix.is_empty() => SchemeKind::Uncoded,
             (Transport::Peers, None) => SchemeKind::Lookahead,
             (Transport::Peers, Some(_)) => SchemeKind::Uncoded,
             (_, None) => SchemeKind::Ring,
@@ -195,13 +196,21 @@ impl JobFlags {
 
     /// The schemes that a job with these flags may have.
     pub fn schemes(&self) -> &'static [SchemeKind] {
-        if self.grid.readers.is_some() { &SchemeKind::WITH_READERS } else { &SchemeKind::ALL }
+        match self.grid.readers {
+            Some(_) if !self.grid.mix.is_empty() => &[SchemeKind::Uncoded],
+            Some(_) => &SchemeKind::WITH_READERS,
+            None => &SchemeKind::ALL,
+        }
     }
 
     /// Fails if the flags contradict each other. A view has sources of its own, which [`Self::check_view`] judges.
     pub fn check(&self, corpus: Option<&Location>, view: Option<&ViewName>) -> Result<()> {
+        self.grid.check_mixes()?;
         corpus.map_or(Ok(()), |corpus| self.grid.check_sources(corpus, view.is_some()))?;
         match self.scheme.filter(|scheme| !self.schemes().contains(scheme)) {
+            Some(scheme) if !self.grid.mix.is_empty() => {
+                bail!("--scheme {scheme} does not go with --mix; leave it out, or use uncoded")
+            }
             Some(SchemeKind::Grid) => {
                 bail!("--scheme grid needs --readers; `reshuffle plan` says how many to take")
             }
@@ -231,7 +240,10 @@ impl JobFlags {
     }
 
     pub fn check_workers(&self, workers: u32) -> Result<()> {
-        Ok(self.grid.spec(self.seed, None).map_or(Ok(()), |grid| grid.check_workers(workers))?)
+        Ok(self
+            .grid
+            .readers
+            .map_or(Ok(()), |readers| GridSpec::new(readers, self.seed).check_workers(workers))?)
     }
 
     /// The same flags for a job that may have a record. It keeps its scheme unless one is named.

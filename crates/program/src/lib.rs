@@ -11,6 +11,7 @@ pub mod indexing;
 pub mod job_corpus;
 pub mod kept_changes;
 pub mod logging;
+pub mod mix_report;
 pub mod nodes;
 pub mod pinning;
 pub mod ports;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{Location, Manifest};
-use reshuffle_plan::grid::{GridKey, GridSpec, OrderKey, Source, Weight};
+use reshuffle_plan::grid::{GridKey, GridSpec, Mix, OrderKey, Schedule, Source, Weight};
 use serde::Serialize;
 
 use crate::settings::text;
@@ -28,6 +28,15 @@ pub struct ReaderFlags {
     #[arg(long, value_name = "NAME=W", requires = "readers", value_parser = weight_of_source)]
     #[serde(serialize_with = "text")]
     pub repeat: Vec<(String, Weight)>,
+    /// With --mix: the samples of each epoch, a multiple of --readers. Mixes change only between epochs, so make one
+    /// about as long as the time between checkpoints
+    #[arg(long, value_name = "N", requires_all = ["readers", "mix"], allow_negative_numbers = true)]
+    epoch_samples: Option<u64>,
+    /// Each source's share of an epoch's samples, such as web=86,code=14,math=0, or from epoch 90 on
+    /// web=50,code=0,math=50@90ep; may be repeated. A later launch may add mixes, or change those not yet begun
+    #[arg(long, value_name = "NAME=SHARE,...[@Tep]", requires = "epoch_samples")]
+    #[arg(conflicts_with_all = ["repeat", "epoch_offset"])]
+    pub mix: Vec<Mix>,
     /// Another order and other global batches, from the same slices. In an earlier job's --dir it keeps those disks
     /// [default: --seed]
     #[arg(long, value_name = "N", requires = "readers", allow_negative_numbers = true)]
@@ -47,9 +56,10 @@ impl ReaderFlags {
             weight: self.repeat.iter().find(|it| it.0 == name).map_or(Weight::ONE, |it| it.1),
             added_at: None,
         });
-        let OrderKey { order_seed, epoch_offset } = self.order(seed);
+        let OrderKey { order_seed, epoch_offset, schedule } = self.order(seed);
         Some(GridSpec {
             epoch_offset,
+            schedule,
             rounds: self.rounds(),
             sources: sources.collect(),
             ..GridSpec::new(self.readers?, order_seed)
@@ -58,18 +68,45 @@ impl ReaderFlags {
 
     pub fn key(&self) -> Option<GridKey> {
         let weights = self.repeat.iter().map(|(name, weight)| (name.as_str(), *weight));
-        Some(GridKey::new(self.readers?, self.rounds(), weights))
+        Some(GridKey::new(self.readers?, self.rounds(), weights).with_mixes(self.schedule().as_ref()))
     }
 
     /// As [`Self::key`], but the flags that were left out have no say.
     pub fn key_as_given(&self) -> Option<GridKey> {
         let key = self.key()?;
         let key = if self.rounds.is_none() { key.with_any_rounds() } else { key };
-        Some(if self.repeat.is_empty() { key.with_any_weights() } else { key })
+        Some(if self.repeat.is_empty() && self.mix.is_empty() { key.with_any_weights() } else { key })
     }
 
     pub fn order(&self, seed: u64) -> OrderKey {
-        OrderKey { order_seed: self.order_seed.unwrap_or(seed), epoch_offset: self.epoch_offset.unwrap_or(0) }
+        OrderKey {
+            order_seed: self.order_seed.unwrap_or(seed),
+            epoch_offset: self.epoch_offset.unwrap_or(0),
+            schedule: self.schedule(),
+        }
+    }
+
+    /// Absent without `--mix`. The flags must have passed [`Self::check_mixes`].
+    pub fn schedule(&self) -> Option<Schedule> {
+        self.check_mixes().expect("every command checks its flags first")
+    }
+
+    /// Fails unless `--epoch-samples` and the mixes go together.
+    pub fn check_mixes(&self) -> Result<Option<Schedule>> {
+        let Some((samples, readers)) = self.epoch_samples.zip(self.readers.map(u64::from)) else {
+            return Ok(None);
+        };
+        ensure!(
+            samples > 0 && samples.is_multiple_of(readers),
+            "--epoch-samples must be a multiple of the {readers} readers, and of the global batch; {samples} is not"
+        );
+        Ok(Some(Schedule::new(samples / readers, self.mix.clone())?))
+    }
+
+    /// The same flags in a form that is equal for all lines that mean the same. It serves only to compare them.
+    pub fn canonical(mut self) -> Self {
+        self.repeat.sort_by(|a, b| a.0.cmp(&b.0));
+        Self { mix: self.schedule().map(|it| it.canonical()).unwrap_or_default(), ..self }
     }
 
     pub fn rounds(&self) -> u32 {
@@ -83,6 +120,9 @@ impl ReaderFlags {
             _ => Vec::new(),
         };
         ensure!(names.is_empty() || self.readers.is_some(), "--source needs --readers; or give one --corpus");
+        if let Some(schedule) = self.check_mixes()?.filter(|_| !has_view) {
+            schedule.check_first_names(&names)?;
+        }
         for (number, (name, _)) in self.repeat.iter().enumerate() {
             if !has_view && !names.contains(&name.as_str()) {
                 bail!("--repeat names {name:?}, which is no --source; correct the name");

@@ -68,7 +68,16 @@ type Job = (
     Option<u64>,
     u32,
     u32,
+    Mixes,
 );
+
+/// For each mix: its first epoch, its value as a flag, and the rows that an epoch reads of each source.
+type Mixes = Vec<(Epoch, String, reshuffle_plan::grid::Rows)>;
+
+fn mixes_of(schedule: Option<&reshuffle_plan::grid::Schedule>) -> Mixes {
+    let mixes = schedule.into_iter().flat_map(|it| it.mixes());
+    mixes.map(|(mix, rows)| (mix.first_epoch(), mix.to_string(), rows.clone())).collect()
+}
 
 /// (the job's readers, the worker's, first step, steps of the epoch, holes, most holes of any reader, all holes)
 type Steps<'a> = (u32, &'a [u32], u32, u32, &'a [u64], u32, u64);
@@ -107,6 +116,7 @@ impl Worker {
                 most_steps,
                 job.rounds,
                 job.first_step,
+                mixes_of(job.schedule.as_ref()),
             )
         });
         Ok((identity.name, job))
@@ -191,6 +201,11 @@ impl Slice {
     #[getter]
     fn stamp(&self) -> &str {
         &self.0.changes().stamp
+    }
+
+    #[getter]
+    fn mixes(&self) -> Mixes {
+        mixes_of(self.0.schedule())
     }
 
     /// The count and the digest of the dropped samples after each drop.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use reshuffle_node::Time;
-use reshuffle_plan::Membership;
+use reshuffle_plan::{Membership, grid::Schedule};
 use reshuffle_wire::control::LaunchId;
 
 use crate::network::Host;
@@ -13,6 +13,8 @@ use crate::network::Host;
 pub struct Launches {
     /// The members of each, from id 1.
     pub members: Vec<Membership>,
+    /// The mixes of each but the first, if the job has any.
+    pub schedules: BTreeMap<LaunchId, Schedule>,
     /// The launch that each master and worker is started for.
     pub of: BTreeMap<Host, LaunchId>,
     /// How often each has been started for each launch.

@@ -34,6 +34,7 @@ pub mod limits;
 mod lists;
 pub mod long_waits;
 mod masters;
+mod mixes;
 mod network;
 mod operator;
 mod pool;
@@ -55,6 +56,7 @@ mod world;
 
 pub use self::{
     faults::Fault,
+    mixes::FIRST_MIXES_SEED,
     readers::{
         FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED, FIRST_MIXTURE_SEED, FIRST_READERS_SEED,
         FIRST_ROUNDS_SEED,

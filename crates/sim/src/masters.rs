@@ -105,7 +105,7 @@ impl World {
             Ok(master) => master,
             Err(why) => return self.exit(host, why),
         };
-        let indexing = Some((self.scenario.spec.clone(), self.now + self.random.millis(1..2000)));
+        let indexing = Some((self.scenario.spec_for(host), self.now + self.random.millis(1..2000)));
         self.leader_yields = Rc::default();
         let hosted = HostedMaster { master, indexing, yields: self.leader_yields.clone() };
         self.processes.insert(host, Process::new(Some(Box::new(hosted))));

@@ -42,13 +42,19 @@ impl Scenario {
     }
 
     pub fn master_config(&self, master: Host, random: &mut Random) -> MasterConfig {
-        let link = self.link.clone();
+        let (link, spec) = (self.link.clone(), self.spec_for(master));
+        // A launch's line always has its mixes.
+        let schedule = spec.schedule().filter(|_| self.launches.id_of(master).is_some()).cloned();
         MasterConfig {
             incarnation: Incarnation(random.any() as u32),
             id: MasterId(random.any() as u32),
             fresh_run: RunId(random.any().into()),
             job: self.job.clone(),
-            expected: if random.one_in(2) { Expected::exactly(&self.spec) } else { Expected::default() },
+            expected: if random.one_in(2) {
+                Expected::exactly(&spec)
+            } else {
+                Expected { schedule, ..Expected::default() }
+            },
             members: self.members_for(master),
             launch: self.launches.id_of(master),
             link: Arc::new(move |_| link.clone()),

@@ -13,6 +13,7 @@ use reshuffle_wire::control::ToMaster;
 use crate::{
     faults::Fault,
     judge::Verdict,
+    mixes::FIRST_MIXES_SEED,
     network::Host,
     random::Random,
     scenario::{FaultMix, Scenario},
@@ -66,6 +67,9 @@ impl Scenario {
         if self.faults.contains(&Fault::FlipBytes) || self.faults.contains(&Fault::OlderDisk) {
             self.faults.push(Fault::WrongXors);
         }
+        if seed >= FIRST_MIXES_SEED {
+            return self.add_mixes(random);
+        }
         if seed >= FIRST_CHANGES_SEED {
             self.plan_changes();
             if seed >= FIRST_CHANGES_IN_LEGS_SEED {
@@ -87,7 +91,7 @@ impl Scenario {
         }
     }
 
-    fn add_rounds(&mut self, random: &mut Random) {
+    pub(crate) fn add_rounds(&mut self, random: &mut Random) {
         self.grid().rounds = random.pick(&[2, 3, 4, 8]);
         self.workers.iter_mut().for_each(|worker| worker.discards_as_read = true);
     }
@@ -110,7 +114,7 @@ impl Scenario {
         }
     }
 
-    fn grid(&mut self) -> &mut GridSpec {
+    pub(crate) fn grid(&mut self) -> &mut GridSpec {
         self.spec.grid.as_mut().expect("the job has readers")
     }
 
@@ -144,7 +148,7 @@ impl Scenario {
     }
 
     /// They grow with an epoch's bytes, so that the job takes as long as it did.
-    fn scale_disks_and_links(&mut self, factor: u64) {
+    pub(crate) fn scale_disks_and_links(&mut self, factor: u64) {
         let disks = self.workers.iter_mut().map(|worker| &mut worker.disk_bytes);
         let between_peers = self.link.peers.as_mut().map(|peers| &mut peers.bits_per_second);
         for amount in disks.chain(between_peers).chain([&mut self.link.bits_per_second]).flatten() {
@@ -154,16 +158,18 @@ impl Scenario {
 }
 
 impl World {
-    /// The change that adds the corpus's second source, if it has one.
+    /// The change that adds the corpus's second source, if it has one. A job with mixes begins with all.
     pub fn addition(&self) -> Option<CorpusChange> {
         let corpus = &self.scenario.corpus;
-        corpus.sources().get(1).map(|&samples| CorpusChange::Add {
-            name: "added".into(),
-            weight: Weight::ONE,
-            sizes: corpus.sizes_of(1),
-            addition: Addition { digest: [1; 32], samples, flags: Vec::new(), extends: Vec::new() },
-            sources_before: 1,
-            not_before: 0,
+        corpus.sources().get(1).filter(|_| self.scenario.spec.schedule().is_none()).map(|&samples| {
+            CorpusChange::Add {
+                name: "added".into(),
+                weight: Weight::ONE,
+                sizes: corpus.sizes_of(1),
+                addition: Addition { digest: [1; 32], samples, flags: Vec::new(), extends: Vec::new() },
+                sources_before: 1,
+                not_before: 0,
+            }
         })
     }
 

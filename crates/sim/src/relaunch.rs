@@ -19,6 +19,7 @@ impl World {
         let members = Membership::new(names).expect("there is at least one");
         self.note(format_args!("LAUNCH on {:?} with masters {masters:?}", members.names()));
         self.scenario.launches.members.push(members);
+        self.scenario.draw_mixes_of_the_launch(&mut self.random);
 
         let odds_of_new = self.random.pick(&[1, 3, 1000, 1000]);
         for worker in workers {
@@ -35,7 +36,8 @@ impl World {
             }
             self.join_latest_launch(master, down_for);
         }
-        self.judge.launched(self.scenario.launches.latest());
+        let launches = &self.scenario.launches;
+        self.judge.launched(launches.latest(), launches.schedules.get(&launches.latest()));
         // Time enough for the old side to evict the new, and go on to later releases.
         let others_run_for = 2 * others_run_for;
         self.scenario.launches.stale_until = self.now + others_run_for;

@@ -198,6 +198,19 @@ fn faults_of_passing(seeds: std::ops::Range<u64>) -> Vec<Fault> {
 }
 
 #[test]
+fn the_promises_hold_under_mixes_that_launches_change() {
+    use reshuffle_sim::FIRST_MIXES_SEED as FIRST;
+    for first in [FIRST, FIRST + FIRST_MULTICAST_SEED, FIRST + FIRST_PEERS_SEED] {
+        faults_of_passing(first..first + 40);
+    }
+    for first in [FIRST + FIRST_LAUNCH_SEED, FIRST + FIRST_PEERS_SEED + FIRST_LAUNCH_SEED] {
+        let swept = sweep(first..first + 30);
+        assert_eq!(swept.failures, Default::default());
+        assert!(swept.total.marks.contains("a launch brings other mixes"));
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in (0..20)
         .chain(FIRST_MULTICAST_SEED..FIRST_MULTICAST_SEED + 10)
@@ -232,6 +245,7 @@ fn seeds_that_once_failed_pass() {
         200_140_060_750, 200_160_000_002, 200_192_000_279,
         201_390_080_129, 201_640_080_421, 202_000_000_002, 202_000_000_149,
         300_020_000_152, 300_020_000_492, 300_020_010_245, 300_140_202_270, 300_250_000_051, 300_250_000_191,
+        602_500_000_115,
         300_500_000_048, 300_500_000_059, 300_500_000_072, 300_500_000_088, 300_500_000_313, 301_390_000_108,
         302_390_000_116, 308_197_001_645, 400_390_060_130, 401_890_080_699, 402_390_010_127, 413_020_004_166,
         413_181_000_330, 500_181_000_425, 502_192_000_248, 502_192_000_326, 513_440_000_873, 513_441_001_702,

@@ -12,7 +12,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use reshuffle_agreement::newtype;
 use reshuffle_plan::{
     Checkpoint, Classes, Epoch, JobId, Membership, Portion,
-    grid::{ChangeSummary, DroppedCells, StepTable},
+    grid::{ChangeSummary, DroppedCells, Schedule, StepTable},
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -159,6 +159,7 @@ pub struct JobSummary {
     pub rounds: u32,
     /// The step at which the last release begins.
     pub first_step: u32,
+    pub schedule: Option<Schedule>,
 }
 
 /// In a [`Progress`], if trainers ask for one epoch from different checkpoints. They may act on these words.
@@ -190,6 +191,8 @@ pub struct SliceHeader {
     /// How many samples have been added to the job or dropped from it.
     pub changed_samples: u64,
     pub changes: Box<ChangeSummary>,
+    /// The mixes of the present launch. Trainers hold them against those of their checkpoint.
+    pub schedule: Option<Schedule>,
     pub rest: Option<RestHeader>,
     /// Present for the training slice of a job with readers.
     pub steps: Option<StepTable>,

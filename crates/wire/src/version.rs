@@ -20,7 +20,7 @@ pub const NODES: Protocol = Protocol { name: "the nodes' protocol", version: 24 
 
 /// Between trainers and their worker. It has its own version, since the Python package is often installed
 /// apart from the nodes.
-pub const TRAINERS: Protocol = Protocol { name: "the trainers' protocol", version: 8 };
+pub const TRAINERS: Protocol = Protocol { name: "the trainers' protocol", version: 9 };
 
 /// Frames, and the blocks in them. Each frame names it, since a frame needs no link.
 pub const FRAMES: Protocol = Protocol { name: "the frame format", version: 1 };

@@ -391,7 +391,9 @@ impl EpochState {
                     self.in_hand = InHand::Nothing;
                 }
             }
-            if payload.spec.order_id() != self.spec.order_id() {
+            if (payload.spec.order_id(), payload.spec.schedule())
+                != (self.spec.order_id(), self.spec.schedule())
+            {
                 self.target = None;
             }
             self.spec = payload.spec;
@@ -699,11 +701,13 @@ impl EpochState {
     }
 
     /// A hash of the release, so that a trainer's lease stays good when the worker restarts. A job that has forked
-    /// may make the same release with other samples, so it covers those changes too.
+    /// may make the same release with other samples, so it covers those changes too, and the mixes.
     pub fn lease_on(&self, release: &Release) -> Option<Lease> {
         let named = (self.spec.order_id(), release, &self.name);
         let named = postcard::to_stdvec(&named).expect("writing to a Vec cannot fail");
-        let changes = self.spec.changes_in(release.serial, release.epoch);
+        let mixes = self.spec.schedule().map(|it| it.digest_up_to(release.epoch));
+        let changes =
+            self.spec.changes_in(release.serial, release.epoch).chain(mixes.as_ref().map(|it| &it[..]));
         let hash = changes.fold(XxHash3_64::oneshot(&named), XxHash3_64::oneshot_with_seed);
         release.members.contains(&self.name).then(|| Lease(hash.max(NO_LEASE.0 + 1)))
     }

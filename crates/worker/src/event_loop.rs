@@ -358,6 +358,7 @@ fn summary(state: &EpochState) -> JobSummary {
     JobSummary {
         id: state.spec.order_id(),
         rounds: state.spec.rounds(),
+        schedule: state.spec.schedule().cloned(),
         readers: state.spec.grid.as_ref().map(|grid| (grid.readers, grid.most_steps(&state.spec.sizes))),
         corpus_samples: state.spec.sizes.samples(),
         classes: state.spec.classes.clone(),

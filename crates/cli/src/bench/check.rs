@@ -22,7 +22,7 @@ pub fn epoch(
     if let Some(settings) = &spec.grid {
         let (grid, readers) = (Grid::new(spec), Vec::from_iter(0..settings.readers));
         let order = grid.order(epoch.wrapping_add(settings.epoch_offset));
-        if settings.sources.iter().any(|source| source.weight != Weight::ONE) {
+        if settings.schedule.is_some() || settings.sources.iter().any(|source| source.weight != Weight::ONE) {
             expected = Checksum::of_samples(manifest, order.slice(&readers, 0).map(|it| it.sample))?;
         }
         let (steps, readers) = (u64::from(order.steps()), readers.len() as u64);

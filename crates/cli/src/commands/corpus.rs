@@ -11,7 +11,7 @@ use reshuffle_corpus::{CorpusError, KeyList, NamedSource, NewFiles, quoted};
 use reshuffle_node::names::some_of;
 use reshuffle_plan::{
     Epoch, JobSpec,
-    grid::{Addition, CorpusChange, GridError, GridSpec, SampleSet, Weight},
+    grid::{Addition, CorpusChange, GridError, GridSpec, MixError, SampleSet, Weight},
 };
 use reshuffle_program::{
     corpus::{SelectionFlags, named_source},
@@ -108,6 +108,14 @@ fn change(args: &Args) -> Result<()> {
         Change::Add => args.add(&job, args.addition.as_ref().context("name a source")?)?,
         Change::Drop => args.drop(&job, args.keys.as_deref().context("give --keys")?)?,
     };
+    if matches!(args.change, Change::Add) && job.grid.schedule.is_some() {
+        if !args.json {
+            eprintln!(
+                "{what}. Only mixes decide when those are read: give the name a share at the next launch"
+            );
+        }
+        return Ok(writeln!(stdout(), r#"{{"from_epoch": null}}"#)?);
+    }
     let first = from_epoch.saturating_sub(job.grid.epoch_offset);
     if let Some(epoch) = status.epoch.filter(|&it| matches!(args.change, Change::Add) && it + 1 < first) {
         logging::notice(&format!(
@@ -131,6 +139,10 @@ fn change(args: &Args) -> Result<()> {
 impl Args {
     /// The job's own `--repeat` may come from the environment, but no weight that it has can change.
     fn check_weights(&self, job: &Job) -> Result<()> {
+        ensure!(
+            self.repeat.is_empty() || job.grid.schedule.is_none(),
+            "a job with --mix has no --repeat; leave that out"
+        );
         let is_added = |name: &str| self.addition.as_ref().is_some_and(|it| it.name() == name);
         for (name, weight) in self.repeat.iter().filter(|(name, _)| !is_added(name)) {
             let weights =
@@ -156,8 +168,12 @@ impl Args {
             "the job's corpus has keys that begin with {name}/, as those of this source would; give it another name"
         );
         let sources = Vec::from_iter(job.grid.sources_of(&job.spec.sizes).into_iter().map(|it| it.0));
-        let AddedFlags { corpus, inherited, follows } =
-            AddedFlags::of(source, &self.selection, &sources, &job.manifests)?;
+        // One that was added may be named again, so that a request can be repeated.
+        let flags = AddedFlags::of(source, &self.selection, &sources, &job.manifests);
+        let would_grow =
+            sources.iter().any(|it| it.name == name && (it.added_at.is_none() || flags.is_err()));
+        ensure!(job.grid.schedule.is_none() || !would_grow, MixError::Growth(name.into()));
+        let AddedFlags { corpus, inherited, follows } = flags?;
         for folder in self.run.master_dirs()?.iter().filter(|it| it.is_dir()) {
             corpus.location.refuse_path_inside("the job's folder", folder)?;
         }

@@ -35,12 +35,14 @@ pub struct Args {
     /// The samples of all ranks together, as given to `batch_sampler`. A multiple of --readers
     #[arg(long, value_name = "G", allow_negative_numbers = true)]
     global_batch: u64,
-    /// The global batch A of the epoch, counting from 0, or all from A up to B, which is left out
+    /// The global batch A, counting from 0, or all from A up to B, which is left out. Under --mix they count from the
+    /// job's start, and otherwise within --epoch
     #[arg(long, value_name = "A[:B]", value_parser = batches, allow_hyphen_values = true)]
     step: Range<u64>,
-    /// The epoch, counting from 0
+    /// The epoch, counting from 0. Not with --mix
     #[arg(long, value_name = "T", allow_negative_numbers = true)]
-    epoch: Epoch,
+    #[arg(required_unless_present = "mix", conflicts_with = "mix")]
+    epoch: Option<Epoch>,
     #[command(flatten)]
     job_name: JobNameFlag,
     #[command(flatten)]
@@ -74,32 +76,46 @@ pub fn run(args: Args) -> Result<()> {
     args.job.check_view(&manifest)?;
     let spec = settings(&args, &manifest)?;
     flags::check_spec(&spec)?;
+    spec.check_mixes()?;
 
     // A drop leaves a hole and moves no other sample, so the order without drops has each where it would have been.
     let grid = Grid::new(&spec.as_of(0));
-    let order = reading_order(&grid, &spec, args.epoch)?;
-    let (steps, count) = (u64::from(order.steps()), u64::from(order.steps()).div_ceil(steps_a_batch));
-    ensure!(
-        args.step.end <= count,
-        "--step is out of range: epoch {} has {count} global batches of {global_batch}, steps 0 to {}; give steps within 0:{count}",
-        args.epoch,
-        count.saturating_sub(1)
-    );
-    let [first, end] = [args.step.start, args.step.end].map(|it| (it * steps_a_batch).min(steps) as Step);
+    let steps = u64::from(reading_order(&grid, &spec, args.epoch.unwrap_or(0))?.steps());
+    let (count, Range { start, end }) = (steps.div_ceil(steps_a_batch), args.step.clone());
+    let epochs = if let Some(epoch) = args.epoch {
+        ensure!(
+            end <= count,
+            "--step is out of range: epoch {epoch} has {count} global batches of {global_batch}, steps 0 to {}; give steps within 0:{count}",
+            count.saturating_sub(1)
+        );
+        epoch..=epoch
+    } else {
+        ensure!(
+            steps.is_multiple_of(steps_a_batch),
+            "--global-batch {global_batch} does not divide --epoch-samples {}; give the job's",
+            spec.epoch_samples()
+        );
+        start / count..=(end - 1) / count
+    };
 
     let mut manifests = JobManifests::new(manifest, Some(corpus.location), args.corpus.manifest);
     manifests.catch_up_privately(&spec)?;
     let (mut out, steps_at_once) = (BufWriter::new(stdout().lock()), (SAMPLES_AT_ONCE / readers).max(1));
     let mut dropped = Vec::from_iter(spec.grid.iter().flat_map(|grid| grid.dropped()));
     dropped.sort_unstable();
-    for start in (first..end).step_by(steps_at_once as usize) {
-        for (step, reader, sample) in
-            drawn(&order, readers, start..end.min(start.saturating_add(steps_at_once)))
-        {
+    for epoch in epochs {
+        let order = reading_order(&grid, &spec, epoch)?;
+        let batches_before = if args.epoch.is_some() { 0 } else { epoch * count };
+        let step_of =
+            |batch: u64| (batch.saturating_sub(batches_before).min(count) * steps_a_batch).min(steps) as Step;
+        let [first, end] = [start, end].map(step_of);
+        let some_from =
+            |start: Step| drawn(&order, readers, start..end.min(start.saturating_add(steps_at_once)));
+        for (step, reader, sample) in (first..end).step_by(steps_at_once as usize).flat_map(some_from) {
             writeln!(
                 out,
                 r#"{{"step":{},"reader":{reader},"key":{},"dropped":{}}}"#,
-                u64::from(step) / steps_a_batch,
+                batches_before + u64::from(step) / steps_a_batch,
                 quoted(&manifests.label(sample)?.key),
                 dropped.binary_search(&sample).is_ok()
             )?;
@@ -185,7 +201,7 @@ fn settings(args: &Args, manifest: &Manifest) -> Result<JobSpec> {
     ensure!(
         !Reached::is_any_beside(place)? && KeptChanges::read(place, name)?.all().is_empty(),
         "{none}, but another has; give the launch's --job, --seed, --order-seed, --epoch-offset, --readers, --rounds, \
-         --repeat, --spare, --scheme and --view. For a job that has yet to start, give a copy of the manifest"
+         --repeat, --epoch-samples, --mix, --spare, --scheme and --view. For a job that has yet to start, give a copy of the manifest"
     );
     logging::warning(&format!("{none}; showing a new one with --scheme {}", typed.scheme));
     Ok(typed)

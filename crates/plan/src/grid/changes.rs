@@ -5,7 +5,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use super::{GridError, GridSpec, SampleSet, Source, Weight};
+use super::{GridError, GridSpec, SampleSet, Schedule, Source, Weight};
 use crate::{Epoch, JobSpec, SampleId, SizeProfile};
 
 /// How a sender comes by a source that was added.
@@ -46,16 +46,21 @@ pub enum CorpusChange {
     Drop(SampleSet),
 }
 
-/// `--order-seed` and `--epoch-offset`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a launch may change on the same disks: `--order-seed`, `--epoch-offset`, and the mixes after the first.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OrderKey {
     pub order_seed: u64,
     pub epoch_offset: Epoch,
+    pub schedule: Option<Schedule>,
 }
 
 impl GridSpec {
     pub fn order_key(&self) -> OrderKey {
-        OrderKey { order_seed: self.order_seed, epoch_offset: self.epoch_offset }
+        OrderKey {
+            order_seed: self.order_seed,
+            epoch_offset: self.epoch_offset,
+            schedule: self.schedule.clone(),
+        }
     }
 
     pub fn dropped(&self) -> impl Iterator<Item = SampleId> {
@@ -139,8 +144,9 @@ impl JobSpec {
 
     /// Bytes that stand for each change which the slices of the release with this serial and epoch have.
     pub fn changes_in(&self, serial: u64, epoch: Epoch) -> impl Iterator<Item = &[u8]> {
-        let added =
-            self.grid.iter().flat_map(GridSpec::added).filter(move |(it, _)| it.added_at <= Some(epoch));
+        let added = self.grid.iter().flat_map(move |grid| {
+            grid.added().filter(move |(it, _)| grid.first_epoch_of(it).is_some_and(|first| first <= epoch))
+        });
         let dropped = self.removals().iter().filter(move |it| it.after_serial < serial);
         added.map(|(_, it)| &it.digest[..]).chain(dropped.map(|it| it.samples.code()))
     }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use super::{Band, BandIx, Reader, Shape, Tick, Weight};
+use super::{Band, BandIx, LotPace, Reader, Shape, Tick, Weight};
 use crate::{Epoch, Permutation, Place, RandomKey, SampleId};
 
 /// Ticks wrap here, so that a braid's start fits a signed number. To the workers that is a jump.
@@ -50,10 +50,21 @@ pub struct Content {
     pub weight: Weight,
     /// The epoch in which its first pass begins.
     pub first_epoch: Epoch,
+    /// Under `--mix` this says when it is read, and the weight is 1.
+    pub pace: Option<LotPace>,
     pub arrangement: Arrangement,
 }
 
 impl Content {
+    /// About how many passes the epoch makes.
+    pub(super) fn passes_in(&self, epoch: Epoch) -> f64 {
+        match &self.pace {
+            Some(pace) => pace.passes_in(epoch),
+            None if self.first_epoch <= epoch => self.weight.as_f64(),
+            None => 0.0,
+        }
+    }
+
     pub(super) fn rows(&self, readers: u32) -> u32 {
         (self.ids.end - self.ids.start).div_ceil(readers.into()) as u32
     }
@@ -211,6 +222,9 @@ impl Lot {
 
     /// The rows of the endless list that the epoch reads.
     fn rows_of(&self, epoch: Epoch) -> Range<u128> {
+        if let Some(pace) = &self.content.pace {
+            return pace.rows_before(epoch, 0, 1)..pace.rows_before(epoch, 1, 1);
+        }
         let epochs = epoch.checked_sub(self.content.first_epoch).map(u128::from);
         epochs.map_or(0..0, |epochs| self.rows_after(epochs)..self.rows_after(epochs + 1))
     }
@@ -225,7 +239,10 @@ impl Lot {
     /// a mixture come to a row before the others.
     pub(super) fn read_in(&self, epoch: Epoch, rounds: u32) -> Vec<Vec<(Arc<Pass<'_>>, Range<u32>)>> {
         let (rows, read, mut last) = (u128::from(self.rows()), self.rows_of(epoch), None::<Arc<Pass>>);
-        let edge = |round| read.start + ((read.end - read.start) * u128::from(round)).div_ceil(rounds.into());
+        let edge = |round| match &self.content.pace {
+            Some(pace) => pace.rows_before(epoch, round, rounds),
+            None => read.start + ((read.end - read.start) * u128::from(round)).div_ceil(rounds.into()),
+        };
         let of_round = |round: u32| {
             let [mut from, end] = [round, round + 1].map(edge);
             let mut parts = Vec::new();

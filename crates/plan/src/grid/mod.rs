@@ -7,17 +7,22 @@
 //! | braid | a few samples, whose packets make many deliveries over some ticks, by a *shape* | `shape`, `seat` |
 //! | band | as many rows as its shape makes deliveries. Its *tick* counts how often it has been read | `band` |
 //! | lot | bands of one source, with the richest shapes that its share of the disk allows | `lot`, `choice` |
-//! | step | the next sample of every reader | `order`, `mix`, `table` |
+//! | step | the next sample of every reader | `order`, `interleaving`, `table` |
+//! | mix | with `--mix`, the rows of each source that epochs read from a given one on | `schedule`, `scheduled` |
 
 mod band;
 mod changes;
 mod choice;
 mod dealing;
 mod drops;
+mod interleaving;
 mod lot;
-mod mix;
 mod order;
 mod sample_set;
+mod schedule;
+#[cfg(test)]
+mod schedule_tests;
+mod scheduled;
 mod seat;
 mod shape;
 mod spec;
@@ -28,7 +33,7 @@ mod tests;
 
 use std::ops::Range;
 
-use self::choice::{Copies, Reading, Rows, share_disk};
+use self::choice::{Copies, Reading, share_disk};
 pub use self::{
     band::{Band, Braids},
     changes::{Addition, CorpusChange, OrderKey, Removal},
@@ -37,6 +42,7 @@ pub use self::{
     lot::{Arrangement, Content, Lot, Whereabouts},
     order::{Columns, Drawn, Order},
     sample_set::SampleSet,
+    schedule::{LotPace, Mix, MixError, Pace, Rows, Schedule},
     seat::{Event, Seat, Time, at},
     shape::{DiskUse, Phase, Role, Shape, role_of},
     spec::{BadWeight, GridError, GridKey, GridSpec, Source, Weight},
@@ -78,6 +84,10 @@ pub(crate) fn heaviest_round_of_rows(mean_bytes: f64, disk_bytes: f64) -> f64 {
 impl Grid {
     /// The job must have readers, and be [valid](JobSpec::is_valid).
     pub fn new(spec: &JobSpec) -> Self {
+        Self::with_lots_of(spec, spec::MAX_LOT_SAMPLES)
+    }
+
+    fn with_lots_of(spec: &JobSpec, most_samples: u64) -> Self {
         let settings = spec.grid.as_ref().expect("the job has readers");
         let &GridSpec { readers, rounds, order_seed, .. } = settings;
         let (order_key, sizes) = (RandomKey::new(order_seed, "grid order"), spec.sizes.uncompressed());
@@ -95,15 +105,20 @@ impl Grid {
             let weighed = joined.iter().map(|(it, ids)| (sizes.estimate_range(ids.clone()), it.weight));
             copies.extend(share_disk(&Vec::from_iter(weighed), rounds, spec.spare));
         }
-        for (source, (Source { weight, added_at, .. }, ids)) in sources.into_iter().enumerate() {
+        for (source, (listed, ids)) in sources.into_iter().enumerate() {
+            let (weight, first_epoch) =
+                (listed.weight, settings.first_epoch_of(&listed).unwrap_or(Epoch::MAX));
             let arrangement = match Reading::new(weight, rounds).cuts_passes {
                 _ if spec.scheme == SchemeKind::Uncoded => Arrangement::Independent,
                 true => Arrangement::Scattered,
                 false => Arrangement::BySize,
             };
-            for ids in spec::cut_into_lots(ids) {
-                let content =
-                    Content { source, ids, weight, first_epoch: added_at.unwrap_or(0), arrangement };
+            let lots = Vec::from_iter(spec::cut_into(ids, most_samples));
+            let rows = Vec::from_iter(lots.iter().map(|ids| (ids.end - ids.start).div_ceil(readers.into())));
+            let mut paces =
+                settings.schedule.iter().flat_map(|it| LotPace::of_lots(&it.pace_of(&listed.name), &rows));
+            for ids in lots {
+                let content = Content { source, ids, weight, first_epoch, pace: paces.next(), arrangement };
                 grid.add_lot(spec.seed, content, &sizes, copies[source]);
             }
         }
@@ -119,7 +134,8 @@ impl Grid {
             vec![(&Shape::all()[0], count)]
         } else {
             let bytes = &|places| uncompressed.estimate_range(content.ids_at(places, readers));
-            Rows { count, readers, bytes }.choose_shapes(Reading::new(content.weight, self.rounds), copies)
+            choice::Rows { count, readers, bytes }
+                .choose_shapes(Reading::new(content.weight, self.rounds), copies)
         };
         self.lots.push(Lot::new(seed, readers, content, self.band_count(), shapes.into_iter().rev()));
     }
@@ -163,14 +179,15 @@ impl Grid {
     /// Whether each round of the epoch is the samples of equally many steps, and not whole rows. That is so where a row
     /// or so of each source would be too much for the disks. See journal/bug-rounds-that-did-not-fit.md.
     pub fn has_rounds_of_steps(&self, epoch: Epoch) -> bool {
-        let begun = || self.lots.iter().filter(|lot| lot.content().first_epoch <= epoch);
-        if self.rounds == 1 || begun().all(|lot| lot.content().source == 0) {
+        let begun = || self.lots.iter().filter(|lot| lot.content().passes_in(epoch) > 0.0);
+        let first_source = begun().next().map(|lot| lot.content().source);
+        if self.rounds == 1 || begun().all(|lot| Some(lot.content().source) == first_source) {
             return false;
         }
         let bytes = |share: &dyn Fn(&Lot) -> f64| -> f64 {
             begun().map(|lot| share(lot) * self.sizes.estimate_range(lot.content().ids.clone()) as f64).sum()
         };
-        let epoch_bytes = bytes(&|lot| lot.content().weight.as_f64());
+        let epoch_bytes = bytes(&|lot| lot.content().passes_in(epoch));
         let mean_bytes = epoch_bytes / f64::from(self.rounds);
         bytes(&|lot| lot.first_rounds_share(epoch, self.rounds))
             > heaviest_round_of_rows(mean_bytes, 2.0 * mean_bytes + self.spare * epoch_bytes)

@@ -1,14 +1,14 @@
 //! The reading order: which row each reader reads at each step of an epoch.
 //!
 //! A step is the next sample of every reader, so neither it nor a global batch depends on the membership. Sources take
-//! turns by one [`Mix`] for the whole epoch. Each reader shuffles a source's rows within a round and pass.
+//! turns by one [`Interleaving`] for the whole epoch. Each reader shuffles a source's rows within a round and pass.
 
 use std::{ops::Range, sync::Arc};
 
 use super::{
     BandIx, Grid, Reader, Step, Tick, Whereabouts,
+    interleaving::{Interleaving, Turn},
     lot::Pass,
-    mix::{Mix, Turn},
 };
 use crate::{Epoch, Permutation, RandomKey, ReadingOrder, SampleId};
 
@@ -28,7 +28,7 @@ pub struct Drawn {
 }
 
 pub struct Order<'a> {
-    mix: Mix,
+    interleaving: Interleaving,
     readers: u32,
     /// In the order of their turns.
     decks: Vec<Deck<'a>>,
@@ -68,19 +68,19 @@ impl<'a> Order<'a> {
             }
         }
         let by_round = |round: usize| delivered[round..].iter().step_by(rounds).copied();
-        let mix = Mix::new(by_round(rounds - 1), grid.readers, key.named("mix"));
+        let interleaving = Interleaving::new(by_round(rounds - 1), grid.readers, key.named("mix"));
         let has_rounds_of_steps = grid.has_rounds_of_steps(epoch);
         let end_of = |round: usize| match has_rounds_of_steps {
-            true => (mix.steps() as usize * (round + 1) / rounds).max(1) as Step,
-            false => mix.steps_within(by_round(round)),
+            true => (interleaving.steps() as usize * (round + 1) / rounds).max(1) as Step,
+            false => interleaving.steps_within(by_round(round)),
         };
         let steps_by_round = (0..rounds).map(end_of).collect();
-        Self { mix, readers: grid.readers, decks, steps_by_round, has_rounds_of_steps }
+        Self { interleaving, readers: grid.readers, decks, steps_by_round, has_rounds_of_steps }
     }
 
     /// The same for every reader.
     pub fn steps(&self) -> Step {
-        self.mix.steps()
+        self.interleaving.steps()
     }
 
     /// For each round, the steps that it makes whole.
@@ -96,7 +96,7 @@ impl<'a> Order<'a> {
 
     /// What these readers train on. For a mixture, its cost goes by the steps.
     pub fn of<'b>(&'b self, readers: &'b [Reader]) -> Columns<'b> {
-        Columns { order: self, readers, schedules: self.mix.schedules(readers) }
+        Columns { order: self, readers, schedules: self.interleaving.schedules(readers) }
     }
 
     /// What these readers train on from a step to the epoch's end, step by step.
@@ -112,7 +112,7 @@ impl<'a> Order<'a> {
         let width = self.readers as usize;
         let cells = ReadingOrder::positions(segment..segment + 1, self.steps() as usize * width);
         let lines = cells.start / width..cells.end.div_ceil(width);
-        lines.clone().zip(self.mix.in_due_order(lines.start as u32)).flat_map(move |(line, turn)| {
+        lines.clone().zip(self.interleaving.in_due_order(lines.start as u32)).flat_map(move |(line, turn)| {
             let cells = cells.start.max(line * width)..cells.end.min((line + 1) * width);
             let drawn = cells.filter_map(move |cell| self.draw((cell % width) as Reader, turn, line as Step));
             drawn.map(|it| (it.sample, it.tick))
@@ -133,7 +133,7 @@ impl<'a> Order<'a> {
             let of_rows = deck.of_rows.with_key(deck.key.with(reader.into()));
             (place < of_rows.size()).then(|| deck.first_turn + of_rows.inverse(place))
         };
-        self.decks.iter().find_map(turn_in).is_some_and(|turn| self.mix.is_over_before(step, turn))
+        self.decks.iter().find_map(turn_in).is_some_and(|turn| self.interleaving.is_over_before(step, turn))
     }
 
     fn draw(&self, reader: Reader, turn: Turn, step: Step) -> Option<Drawn> {
@@ -176,7 +176,7 @@ impl Columns<'_> {
     pub(super) fn segments(&self) -> Vec<u16> {
         let Some(schedules) = &self.schedules else { return Vec::new() };
         let mut lines = vec![0; self.order.steps() as usize];
-        for (line, turn) in (0..).zip(self.order.mix.in_due_order(0)) {
+        for (line, turn) in (0..).zip(self.order.interleaving.in_due_order(0)) {
             lines[turn as usize] = line;
         }
         let (steps, width) = (lines.len(), self.order.readers as usize);

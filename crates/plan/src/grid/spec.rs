@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, fmt, ops::Range, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Addition, Removal, SampleSet};
+use super::{Addition, MixError, Removal, SampleSet, Schedule};
 use crate::{Epoch, SampleId, SizeProfile};
 
 /// A source with more is cut into equal lots, so that a place within a lot has 32 bits.
-const MAX_LOT_SAMPLES: u64 = 1 << 26;
+pub(super) const MAX_LOT_SAMPLES: u64 = 1 << 26;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GridSpec {
@@ -26,6 +26,9 @@ pub struct GridSpec {
     /// One for each source that was added.
     pub additions: Vec<Addition>,
     pub removals: Vec<Removal>,
+    /// `--epoch-samples` and `--mix`. Only the first mix is part of the job's id, and a launch may bring other later ones.
+    #[serde(default)]
+    pub schedule: Option<Schedule>,
 }
 
 /// Consecutive ids, in rising order of size, that have one weight.
@@ -78,6 +81,8 @@ pub enum GridError {
              begin a job with more readers"
     )]
     TooManyWorkers { readers: u32, workers: u32 },
+    #[error(transparent)]
+    Mix(#[from] MixError),
 }
 
 impl GridSpec {
@@ -111,6 +116,7 @@ impl GridSpec {
             sources,
             additions,
             removals,
+            schedule: None,
         }
     }
 
@@ -127,6 +133,7 @@ impl GridSpec {
             && sources.iter().all(|(it, _)| (1..=sizes.samples()).contains(&it.samples))
             && total(&|it| it.samples) == sizes.samples();
         require(is_sound, GridError::Sources)?;
+        self.check_known_sources()?;
         let are_ours = self.removals.iter().all(|it| it.samples.last() < Some(&SampleId(sizes.samples())));
         require(are_ours && self.dropped_count() <= sizes.samples(), GridError::AllDropped)?;
         self.check_dropped_bytes(SampleSet::MAX_CODE_BYTES)?;
@@ -152,10 +159,11 @@ impl GridSpec {
 
     /// No epoch has more steps. One has fewer, by up to three for each lot, if a weight's share of its rows is not whole.
     pub fn most_steps(&self, sizes: &SizeProfile) -> u64 {
-        self.most_steps_by_lot(sizes).iter().map(|(_, steps)| steps).sum()
+        let by_weights = || self.most_steps_by_lot(sizes).iter().map(|(_, steps)| steps).sum();
+        self.schedule.as_ref().map_or_else(by_weights, |schedule| schedule.steps().into())
     }
 
-    /// Each lot's ids, with its part of those.
+    /// Each lot's ids, with its part of those. Only for a job without mixes.
     pub(crate) fn most_steps_by_lot(&self, sizes: &SizeProfile) -> Vec<(Range<u64>, u64)> {
         let steps = |weight: Weight, lot: Range<u64>| {
             let (samples, readers, one) = (lot.end - lot.start, self.readers.into(), Weight::ONE.0.into());
@@ -186,6 +194,7 @@ impl GridSpec {
     pub fn key(&self) -> GridKey {
         let first = self.sources.iter().filter(|it| it.added_at.is_none());
         GridKey::new(self.readers, self.rounds, first.map(|it| (it.name.as_str(), it.weight)))
+            .with_mixes(self.schedule.as_ref())
     }
 
     /// Adds all that decides what lies on the disks of a job that has just begun.
@@ -197,6 +206,9 @@ impl GridSpec {
         for source in self.sources.iter().filter(|it| it.added_at.is_none() && !it.name.is_empty()) {
             hasher.update(&source.samples.to_le_bytes()).update(&source.weight.0.to_le_bytes());
         }
+        if let Some(schedule) = &self.schedule {
+            hasher.update(&schedule.digest_up_to(0));
+        }
     }
 }
 
@@ -207,6 +219,9 @@ pub struct GridKey {
     rounds: u32,
     /// A hash of the weights, unless all are 1.
     weights: Option<[u8; 8]>,
+    /// A hash of the first mix's rows, and so of `--epoch-samples` too.
+    #[serde(default)]
+    first_mix: Option<[u8; 8]>,
     /// In what a master expects: the flag was left out, and the job's record decides.
     #[serde(skip)]
     takes_any_rounds: bool,
@@ -223,15 +238,21 @@ impl GridKey {
             readers,
             rounds,
             weights: hash.filter(|_| !weights.is_empty()),
+            first_mix: None,
             takes_any_rounds: false,
             takes_any_weights: false,
         }
+    }
+
+    pub fn with_mixes(self, schedule: Option<&Schedule>) -> Self {
+        Self { first_mix: schedule.and_then(|it| it.digest_up_to(0).first_chunk().copied()), ..self }
     }
 
     pub fn with_any_rounds(self) -> Self {
         Self { takes_any_rounds: true, ..self }
     }
 
+    /// Or any mixes.
     pub fn with_any_weights(self) -> Self {
         Self { takes_any_weights: true, ..self }
     }
@@ -240,24 +261,30 @@ impl GridKey {
     pub fn admits(self, job: Self) -> bool {
         self.readers == job.readers
             && (self.takes_any_rounds || self.rounds == job.rounds)
-            && (self.takes_any_weights || self.weights == job.weights)
+            && (self.takes_any_weights || (self.weights, self.first_mix) == (job.weights, job.first_mix))
     }
 
     /// Ends a list of a job's flags.
     pub fn as_last_flags(key: Option<Self>) -> String {
-        let Some(Self { readers, rounds, weights, .. }) = key else { return String::new() };
+        let Some(Self { readers, rounds, weights, first_mix, .. }) = key else { return String::new() };
         let rounds = if rounds > 1 { format!(" --rounds {rounds}") } else { String::new() };
-        format!(
-            " --readers {readers}{rounds}{}",
-            if weights.is_some() { ", and its own --repeat" } else { "" }
-        )
+        let own = match (weights, first_mix) {
+            (_, Some(_)) => ", and its own --epoch-samples and first --mix",
+            (Some(_), None) => ", and its own --repeat",
+            (None, None) => "",
+        };
+        format!(" --readers {readers}{rounds}{own}")
     }
 }
 
 /// The ids of a source's lots. Only the number of its samples has a say.
 pub(super) fn cut_into_lots(ids: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    cut_into(ids, MAX_LOT_SAMPLES)
+}
+
+pub(super) fn cut_into(ids: Range<u64>, most_samples: u64) -> impl Iterator<Item = Range<u64>> {
     let samples = ids.end - ids.start;
-    let lots = samples.div_ceil(MAX_LOT_SAMPLES);
+    let lots = samples.div_ceil(most_samples);
     let edge = move |lot| ids.start + samples * lot / lots;
     (0..lots).map(move |lot| edge(lot)..edge(lot + 1))
 }
@@ -273,6 +300,12 @@ pub struct BadWeight;
 
 impl Weight {
     pub const ONE: Self = Self(1_000_000);
+
+    /// The least weight that reads so many rows of a pass, as far as weights go.
+    pub(super) fn at_least(rows: u64, pass_rows: u64) -> Self {
+        let one = u64::from(Self::ONE.0);
+        Self((rows * one).div_ceil(pass_rows).clamp(1, Schedule::MAX_PASSES * one) as u32)
+    }
 
     pub fn millionths(self) -> u32 {
         self.0

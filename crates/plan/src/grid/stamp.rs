@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::{SampleSet, Source};
 use crate::{JobSpec, SampleId};
 
+/// A stamp's epoch for an addition that no mix reads.
+const NEVER: u64 = 1 << 62;
+
 /// How many of the dropped samples a stamp names.
 const WITNESSES: usize = 128;
 
@@ -13,8 +16,8 @@ pub struct ChangeSummary {
     /// The text that goes into checkpoints, so it must keep its meaning. It is empty if nothing has changed.
     ///
     /// Its form is `ADDITIONS;COUNT:DIGEST;WITNESSES`, with commas in each list. An addition is
-    /// `NAME:SAMPLES:EPOCH:DIGEST`, with a digest for the name and the epoch as trainers count it. The witnesses are ids
-    /// of dropped samples, by which a job with more drops can show that it has these too.
+    /// `NAME:SAMPLES:EPOCH:DIGEST`, with a digest for the name and the first epoch that reads it, as trainers count.
+    /// The witnesses are ids of dropped samples, by which a job with more drops can show that it has these too.
     pub stamp: String,
     /// The count and the digest of the dropped samples after each removal. Neither depends on how they were grouped.
     pub drops: Vec<(u64, u64)>,
@@ -29,8 +32,9 @@ impl ChangeSummary {
         let Some(grid) = spec.grid.as_ref().filter(|_| spec.has_changed_corpus()) else {
             return Self::default();
         };
-        let additions = grid.added().map(|(Source { name, samples, weight, added_at }, addition)| {
-            let epoch = i128::from(added_at.unwrap_or(0)) - i128::from(grid.epoch_offset);
+        let additions = grid.added().map(|(source @ Source { name, samples, weight, .. }, addition)| {
+            let epoch =
+                i128::from(grid.first_epoch_of(source).unwrap_or(NEVER)) - i128::from(grid.epoch_offset);
             let content = digest(weight.millionths().into(), &addition.digest);
             format!("{}:{samples}:{epoch}:{content}", digest(0, name.as_bytes()))
         });

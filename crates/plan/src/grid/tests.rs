@@ -75,8 +75,14 @@ fn every_shape_decodes_from_a_fill_at_any_tick_within_its_disk() {
             [(0, Arrangement::BySize), (1_000_000_000_000, Arrangement::Scattered)]
         {
             let ids = 5..u64::from(shape.rows() * READERS) + 2;
-            let content =
-                Content { source: 0, ids: ids.clone(), weight: Weight::ONE, first_epoch: 0, arrangement };
+            let content = Content {
+                source: 0,
+                ids: ids.clone(),
+                weight: Weight::ONE,
+                first_epoch: 0,
+                pace: None,
+                arrangement,
+            };
             let lot = Lot::new(7, READERS, content, 0, [(shape, 1)].into_iter());
             let (band, mut disks) = (lot.band(0), Disks::default());
             for tick in first_tick..first_tick + shape.life().len() as u64 + 3 {

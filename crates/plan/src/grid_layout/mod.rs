@@ -114,8 +114,9 @@ impl Layout for GridLayout {
         });
         let mut parts = parts.into_iter();
         let first = parts.next().expect("there is a thread");
-        let sources = self.spec.grid.iter().flat_map(|it| it.sources_of(&self.spec.sizes));
-        let weights = sources.map(|(source, ids)| (ids.end, source.weight)).collect();
+        let settings = self.spec.grid.as_ref().expect("the job has readers");
+        let sources = settings.sources_of(&self.spec.sizes).into_iter();
+        let weights = sources.map(|(source, ids)| (ids.end, settings.weight_in(epoch, &source))).collect();
         let mut share = Share { epoch, has_fixed_packets: true, weights, ..first };
         for part in parts {
             share.holdings.extend(part.holdings);

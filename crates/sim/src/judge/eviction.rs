@@ -207,7 +207,9 @@ impl SilenceWatch {
         let (members, mut slices) = (&roster.members, Slices::of_spec(spec.clone(), self.corpus.clone()));
         let epoch = release.as_ref().map_or(self.first_epoch, |it| it.epoch + 1);
         let holds_all = spec.grid.as_ref().is_none_or(|grid| {
-            grid.rounds == 1 && grid.sources.iter().all(|source| source.weight >= Weight::ONE)
+            grid.rounds == 1
+                && grid.schedule.is_none()
+                && grid.sources.iter().all(|source| source.weight >= Weight::ONE)
         });
         let dropped = Vec::from_iter(spec.grid.iter().flat_map(|grid| grid.dropped()));
         let corpus_bytes = spec.sizes.bytes() - self.corpus.bytes_of(&dropped);

@@ -58,7 +58,8 @@ impl LegWatch {
         let grid = spec.grid.as_ref().expect("the job has readers");
         let disk_bytes = (grid.unread_slices() + spec.spare) * spec.epoch_bytes() as f64;
         // What a thinned source does not read must fit beside the slice.
-        let is_thinned = grid.sources.iter().any(|source| source.weight < Weight::ONE);
+        let is_thinned =
+            (0..=epoch).any(|at| grid.sources.iter().any(|it| grid.weight_in(at, it) < Weight::ONE));
         let idle_bytes = spec.spare * spec.epoch_bytes() as f64;
         let corpus_bytes = spec.sizes.bytes() as f64;
         let has_room = disk_bytes >= 1.5 * corpus_bytes && (!is_thinned || idle_bytes >= corpus_bytes);

@@ -15,6 +15,7 @@ mod launch;
 mod legs;
 mod link;
 mod master;
+mod mixes;
 mod peers;
 mod quorum;
 mod records;
@@ -30,6 +31,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use reshuffle_list::List;
 use reshuffle_node::Time;
+use reshuffle_plan::grid::Schedule;
 use reshuffle_wire::{
     control::{BallotNumber, FromMaster, LaunchId, Order, Release, Term},
     message,
@@ -38,8 +40,8 @@ use reshuffle_wire::{
 pub use self::link::LinkWatch;
 use self::{
     ballot::BallotWatch, changes::ChangeWatch, fence::Fence, forgetting::Forgetting, history::History,
-    launch::LaunchWatch, master::MasterWatch, peers::PeerWatch, records::Records, slices::Slices,
-    waits::WaitWatch, worker::WorkerWatch,
+    launch::LaunchWatch, master::MasterWatch, mixes::MixWatch, peers::PeerWatch, records::Records,
+    slices::Slices, waits::WaitWatch, worker::WorkerWatch,
 };
 use crate::{
     clients::Folder,
@@ -64,6 +66,7 @@ pub struct Judge {
     slices: Slices,
     fence: Fence,
     changes: ChangeWatch,
+    mixes: MixWatch,
     masters: MasterWatch,
     ballots: BTreeMap<Host, BallotWatch>,
     records: Records,
@@ -91,6 +94,7 @@ impl Judge {
         Self {
             slices: Slices::new(scenario),
             fence: Fence::default(),
+            mixes: MixWatch::new(&scenario.spec),
             changes: ChangeWatch::default(),
             masters: MasterWatch::default(),
             ballots: BTreeMap::new(),
@@ -128,7 +132,8 @@ impl Judge {
         }
     }
 
-    pub fn launched(&mut self, launch: LaunchId) {
+    pub fn launched(&mut self, launch: LaunchId, schedule: Option<&Schedule>) {
+        self.mixes.launched(launch, schedule);
         self.history = History::new(launch);
         self.forgetting.launched();
     }
@@ -168,6 +173,7 @@ impl Judge {
                 if !self.is_stale(from.host) && !self.history.is_lost() {
                     self.changes.answered(from, &response, &self.forgetting)?;
                 }
+                self.mixes.answered(self.launch_of.get(&from.host).copied(), &response)?;
                 self.workers[worker].answered(from, &response, &mut self.slices)
             }
             (Host::Worker(worker), Host::Relay(_) | Host::Sender(_)) => {

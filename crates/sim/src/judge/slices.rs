@@ -18,7 +18,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    Verdict, ensure,
+    Verdict, ensure, mixes,
     rest::{self, Dealt, Slice},
 };
 use crate::{corpus::MemoryCorpus, scenario::Scenario};
@@ -189,6 +189,7 @@ impl Slices {
         let (mut slices, mut uses) = (vec![Vec::new(); members.names().len()], BTreeSet::new());
         for drawn in order.slice(&readers, 0) {
             ensure!(uses.insert((drawn.sample, drawn.tick)), "promise 1: {drawn:?} is drawn twice in a pass");
+            mixes::check_draw(&self.spec, &grid, portion.epoch, &drawn)?;
             if drawn.step >= portion.first_step() {
                 slices[dealing.worker(drawn.reader) as usize].push(drawn.sample);
             }

@@ -50,6 +50,6 @@ impl Tiling {
     }
 
     fn band(self, position: u32, slice_samples: usize) -> usize {
-        position as usize * self.bands / slice_samples
+        position as usize * self.bands / slice_samples.max(1)
     }
 }

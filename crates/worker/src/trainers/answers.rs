@@ -203,6 +203,7 @@ impl TrainerSessions {
             corpus_samples: state.spec.sizes.samples(),
             changed_samples: state.spec.changed_samples(),
             changes: self.drops.changes.of(state).summary.clone().into(),
+            schedule: state.spec.schedule().cloned(),
             rest: plan.rest.clone(),
             steps: plan.steps.as_deref().cloned(),
             dropped: self.drops.of(lease, release.epoch, plan, state).cells(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reshuffle_plan::{
     Epoch,
-    grid::{ChangeSummary, DroppedCells},
+    grid::{ChangeSummary, DroppedCells, GridSpec, OrderKey},
 };
 use reshuffle_wire::local::Lease;
 
@@ -23,8 +23,8 @@ pub struct KnownDrops {
 /// The summary of the job's changes, which takes a pass over all dropped samples to make.
 #[derive(Default)]
 pub struct KnownChanges {
-    /// The roster's version, the changed samples and the epoch offset.
-    of: Option<(u64, u64, Epoch)>,
+    /// The roster's version, the changed samples and the order.
+    of: Option<(u64, u64, Option<OrderKey>)>,
     pub summary: ChangeSummary,
     /// The summary's, for the lease file.
     pub stamp: Arc<str>,
@@ -33,8 +33,12 @@ pub struct KnownChanges {
 impl KnownChanges {
     /// Brings it up to date.
     pub fn of(&mut self, state: &EpochState) -> &Self {
-        let of = (state.job.roster.version, state.spec.changed_samples(), state.spec.epoch_offset());
-        if self.of.replace(of) != Some(of) {
+        let of = (
+            state.job.roster.version,
+            state.spec.changed_samples(),
+            state.spec.grid.as_ref().map(GridSpec::order_key),
+        );
+        if self.of.replace(of.clone()) != Some(of) {
             self.summary = ChangeSummary::of(&state.spec);
             self.stamp = self.summary.stamp.as_str().into();
         }

@@ -179,6 +179,7 @@ impl ValidationSessions {
             corpus_samples: state.spec.sizes.validation_ids().count() as u64,
             changed_samples: 0,
             changes: Box::default(),
+            schedule: state.spec.schedule().cloned(),
             rest: None,
             steps: None,
             dropped: Default::default(),

@@ -47,6 +47,7 @@ impl GivenFlags {
             request,
             order_seed: (self.order_seed || !is_named).then_some(order.order_seed),
             epoch_offset: (self.epoch_offset || !is_named).then_some(order.epoch_offset),
+            schedule: order.schedule,
             ..Expected::default()
         }
     }

@@ -25,6 +25,7 @@ use reshuffle_program::{
     corpus::CorpusSpec,
     flags::{self, CorpusFlags, JobFlags, Transport},
     indexing,
+    mix_report::MixReport,
     pinning::ManifestPlace,
     units,
 };
@@ -108,7 +109,9 @@ struct Report {
     #[serde(flatten)]
     choice: Option<Choice>,
     #[serde(flatten)]
-    readers: ReaderAdvice,
+    readers: Option<ReaderAdvice>,
+    #[serde(flatten)]
+    mixes: Option<MixReport>,
 }
 
 #[derive(Serialize)]
@@ -142,9 +145,12 @@ pub fn run(args: Args) -> Result<()> {
     corpus.manifest.iter().try_for_each(|it| flags.check_view(it))?;
     let rates = args.network.rates(flags);
     let validation = ValidationCost::of(&corpus.profile, args.workers.count(), rates.link);
-    let job = args.job(&corpus, rates, validation)?;
+    let mut job = args.job(&corpus, rates, validation)?;
     let with_validation = JobSpec { sizes: corpus.profile.clone(), ..job.spec.clone() };
     flags::check_spec(&with_validation)?;
+    with_validation.check_mixes()?;
+    let mixes = MixReport::of(&job.spec);
+    job.spec = job.spec.like_the_heaviest_mix();
     let warnings =
         warnings(&with_validation, job.key_bytes, &job.members, &[args.disk.into()], job.transport);
     for warning in &warnings {
@@ -172,7 +178,8 @@ pub fn run(args: Args) -> Result<()> {
     let idle = training.map(|training| idle_times(&job, &chosen.forecast, training)).transpose()?;
     let store = corpus.in_store.map(|it| args.store.store(&job, it));
     let store = store.map(|it| it.forecast(&job, &chosen.forecast));
-    let (readers, out) = (ReaderAdvice::of(&job, chosen.forecast.steady.link_bytes), &mut stdout());
+    let (readers, out) =
+        (mixes.is_none().then(|| ReaderAdvice::of(&job, chosen.forecast.steady.link_bytes)), &mut stdout());
     if args.json {
         let report = Report {
             bits_per_second: job.rates.link,
@@ -188,6 +195,7 @@ pub fn run(args: Args) -> Result<()> {
             chosen: chosen.clone(),
             idle,
             readers,
+            mixes,
             validation,
             store,
         };
@@ -202,7 +210,15 @@ pub fn run(args: Args) -> Result<()> {
             table::write_schemes(out, &job, rows)?;
             table::write_disk_advice(out, &job)?;
         }
-        writeln!(out, "\n{readers}")?;
+        if let Some(readers) = readers {
+            writeln!(out, "\n{readers}")?;
+        }
+        if let Some(mixes) = mixes {
+            writeln!(
+                out,
+                "\n{mixes}\nThe forecasts are of the mix with the most bytes, once every source has had a pass."
+            )?;
+        }
         table::write_transports(out, &job, &args, &args.choose(&job, &chosen)?)?;
         if let Some(store) = &store {
             store::write(out, store)?;

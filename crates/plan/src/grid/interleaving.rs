@@ -20,14 +20,14 @@ const STEPS_A_THREAD: u64 = 1 << 15;
 /// Numbers the rows that a reader reads in an epoch: source by source, and within a source in reading order.
 pub(super) type Turn = u32;
 
-pub(super) struct Mix {
+pub(super) struct Interleaving {
     /// Of each source.
     turns: Vec<Range<Turn>>,
     readers: u32,
     key: RandomKey,
 }
 
-impl Mix {
+impl Interleaving {
     /// For an epoch that reads so many rows of each source.
     pub fn new(rows: impl Iterator<Item = u32>, readers: u32, key: RandomKey) -> Self {
         let mut turns = Vec::<Range<Turn>>::new();
