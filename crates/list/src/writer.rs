@@ -95,10 +95,12 @@ impl List {
     }
 
     /// Gives the position this record. Its sample is not readable yet.
+    #[inline]
     pub fn publish(&self, position: usize, pointer: Pointer) {
         self.table()[position].store(pointer.0, Release);
     }
 
+    #[inline]
     pub fn set_readable(&self, position: usize, is_readable: bool) {
         self.publish(position, self.pointer(position).with_readable(is_readable));
     }
@@ -115,10 +117,12 @@ impl List {
         ListEntry::decode(&record, pointer.is_readable()).map(see)
     }
 
+    #[inline]
     fn pointer(&self, position: usize) -> Pointer {
         Pointer(self.table()[position].load(Acquire))
     }
 
+    #[inline]
     fn table(&self) -> &[AtomicU64] {
         match &self.memory {
             Memory::Shared { table, .. } => pointer::table(table, self.len),

@@ -30,6 +30,7 @@ mod data;
 mod disk;
 mod draft;
 mod error;
+mod fresh;
 mod header;
 mod holdings;
 mod index;

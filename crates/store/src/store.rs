@@ -12,6 +12,7 @@ use crate::{
     data,
     draft::Draft,
     error::{DiskError, Rejected},
+    fresh::{FreshRecords, Since},
     header::Header,
     holdings::{CopyId, Held, Holdings, Round},
     index::Index,
@@ -371,10 +372,11 @@ impl Store {
     }
 
     /// After a failure, all that the write carried is dropped, and so are all drafts.
-    pub fn finish_write(&mut self, written: Written) -> Result<(), DiskError> {
+    pub fn finish_write(&mut self, written: Written) -> Result<FreshRecords, DiskError> {
         assert!(mem::take(&mut self.is_writing), "no write was begun");
         let first = mem::replace(&mut self.written_before, self.next_copy);
-        written.outcome.map_err(|source| {
+        let fresh = FreshRecords { records: written.records, since: Since(first) };
+        written.outcome.map(|()| fresh).map_err(|source| {
             let error = self.drop_copies_from(first, source);
             self.index.to_erase.extend(written.to_erase);
             self.index.trim(written.index_bytes);

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use reshuffle_plan::SampleId;
+use reshuffle_plan::{RecordId, SampleId};
+use reshuffle_store::PREFETCHED;
 
 /// About so many rows share a bucket.
 const BUCKET_ROWS: u64 = 4;
@@ -65,8 +66,23 @@ impl<T: Copy + Default> SampleTable<T> {
 
     /// Brings the rows into the processor's cache. In loops so tight, many loads are under way at once.
     pub fn prefetch(&self, samples: impl Iterator<Item = SampleId>) {
-        let buckets = Vec::from_iter(samples.map(|sample| self.bucket(sample.0 >> self.shift)));
-        std::hint::black_box(buckets.iter().filter_map(|it| it.first()).fold(0, |all, row| all ^ row.0));
+        let starts = Vec::from_iter(samples.map(|sample| self.bounds(sample.0 >> self.shift).start));
+        let ends =
+            starts.iter().flat_map(|&start| [start, start + WINDOW - 1]).filter_map(|at| self.rows.get(at));
+        std::hint::black_box(ends.fold(0, |all, row| all ^ row.0));
+    }
+
+    /// Each value of these records, with its record's place among them.
+    pub fn find_each(&self, records: &[RecordId]) -> Vec<(u32, T)> {
+        let mut found = Vec::with_capacity(records.len());
+        for (first, some) in (0..).step_by(PREFETCHED).zip(records.chunks(PREFETCHED)) {
+            self.prefetch(some.iter().map(|record| record.greatest_sample()));
+            for (nth, sample) in (first..).zip(some).filter_map(|(nth, record)| Some((nth, record.sample()?)))
+            {
+                self.get(sample).for_each(|value| found.push((nth, value)));
+            }
+        }
+        found
     }
 
     /// In ascending order.
@@ -80,10 +96,6 @@ impl<T: Copy + Default> SampleTable<T> {
                 .iter()
                 .map(move |&(low, value)| (SampleId(high << u32::BITS | u64::from(low)), value))
         })
-    }
-
-    fn bucket(&self, number: u64) -> &[(u32, T)] {
-        &self.rows[self.bounds(number)]
     }
 
     #[inline]

@@ -49,6 +49,7 @@ impl Chunk {
 #[derive(Debug)]
 pub struct Written {
     pub(crate) outcome: io::Result<()>,
+    pub(crate) records: Vec<(Slot, IndexRecord)>,
     pub(crate) to_erase: Vec<Slot>,
     /// Looked up only after a failure.
     pub(crate) index_bytes: u64,
@@ -58,7 +59,7 @@ impl WriteTask {
     pub fn run(self, disk: &dyn Disk) -> Written {
         let outcome = self.write(disk);
         let index_bytes = if outcome.is_ok() { 0 } else { disk.len(File::Index).unwrap_or(0) };
-        Written { outcome, to_erase: self.to_erase, index_bytes }
+        Written { outcome, records: self.records, to_erase: self.to_erase, index_bytes }
     }
 
     /// Pieces that lie end to end are written together.

@@ -17,8 +17,10 @@ mod syncs;
 use std::{io, mem, time::Duration};
 
 use reshuffle_node::{Memory, Time};
-use reshuffle_plan::RecordId;
-use reshuffle_store::tasks::{Synced, Written};
+use reshuffle_store::{
+    FreshRecords,
+    tasks::{Synced, Written},
+};
 use reshuffle_wire::pool::Pool;
 
 use self::{backlog::Backlog, checks::Checks, syncs::Syncs};
@@ -36,9 +38,8 @@ pub struct Pipeline {
     pub checks: Checks,
     /// The demands of the last poll.
     demands: Demands,
-    /// The samples of the coming slice in the write that is under way, and in those that have ended.
-    arriving: Vec<RecordId>,
-    arrived: Vec<RecordId>,
+    /// The records of the writes that have ended.
+    arrived: Vec<FreshRecords>,
 }
 
 /// A point in the series of blocks that the pipeline has accepted.
@@ -85,8 +86,8 @@ impl Pipeline {
         self.syncs.sync_soon();
     }
 
-    /// The samples of the coming slice that have been written since the last call, in that order.
-    pub fn take_arrivals(&mut self) -> Vec<RecordId> {
+    /// What has been written since the last call, in that order.
+    pub fn take_arrivals(&mut self) -> Vec<FreshRecords> {
         mem::take(&mut self.arrived)
     }
 
@@ -101,8 +102,8 @@ impl Pipeline {
 impl Pipeline {
     pub(super) fn new(memory: Memory, trust_hashes_for: Duration) -> Self {
         let (backlog, checks) = (Backlog::new(memory), Checks::new(trust_hashes_for));
-        let (syncs, demands, arriving, arrived) = Default::default();
-        Self { backlog, syncs, checks, demands, arriving, arrived }
+        let (syncs, demands, arrived) = Default::default();
+        Self { backlog, syncs, checks, demands, arrived }
     }
 
     /// Whether no task reads side information or syncs, so that samples may be moved.
@@ -187,10 +188,9 @@ impl Pipeline {
 
     pub(super) fn finish_write(&mut self, written: Written, policy: &mut Policy) -> io::Result<()> {
         self.backlog.note_all_written();
-        self.arrived.append(&mut self.arriving);
         let outcome = policy.store.finish_write(written).inspect_err(|error| policy.lose(&error.lost));
         policy.erasure.finish_write(outcome.is_err());
-        outcome.map_err(|error| error.source)
+        outcome.map(|fresh| self.arrived.push(fresh)).map_err(|error| error.source)
     }
 
     pub(super) fn finish_sync(&mut self, synced: Synced, policy: &mut Policy) -> io::Result<()> {
@@ -242,7 +242,6 @@ impl Pipeline {
                 self.checks.note_arrival(now, placed_bytes + policy.room_wanted_for(&block));
                 for (sample, offset) in policy.store.placed_from(placed_before) {
                     self.checks.note_placed(sample, offset, round);
-                    self.arriving.push(sample);
                 }
             }
             self.checks.note_arrival(now, wanted_bytes);
@@ -257,7 +256,6 @@ impl Pipeline {
                         offset,
                         policy.store.verified_in(sample).unwrap_or(round),
                     );
-                    self.arriving.push(sample);
                 }
             }
         }

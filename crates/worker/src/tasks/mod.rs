@@ -29,7 +29,7 @@ pub use self::{
     decode::{Arrived, ArrivedBlock, BlockToDecode, DecodeTask, Decoded, DecodedBlock, GroupToDecode, Piece},
     foresight::{ForeseeTask, Foreseen},
     holders::{Candidates, Deal, HoldersTask, RefillPlan},
-    list::{ListCause, ListTask, Listed},
+    list::{ListCause, ListSource, ListTask, Listed, ListedCopies},
     plan::{
         Begun, ComingSlice, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source,
         Target, ValidationPart,

@@ -1,6 +1,6 @@
 //! Keeps the list of one slice, which trainers map, in step with the store.
 //!
-//! Tasks copy keys and hashes from the index. The loop only chooses the samples and sets the pointers, a bounded number
+//! Tasks copy keys and hashes from the index, or from the write that has just made them. The loop only chooses the samples and sets the pointers, a bounded number
 //! in each turn. An entry outlasts its sample, so keys and sizes are known after a discard too.
 //!
 //! Training order is random, and would take a read of the index for each sample. So a long slice is listed in the order in
@@ -13,16 +13,16 @@ use std::{
     sync::{Arc, mpsc::Receiver},
 };
 
-use reshuffle_list::{List, ListEntry};
+use reshuffle_list::{List, ListEntry, Pointer};
 use reshuffle_plan::{Label, RecordId, SampleId};
-use reshuffle_store::{PREFETCHED, tasks::DescribeTask};
+use reshuffle_store::{FreshRecords, PREFETCHED, tasks::DescribeTask};
 use reshuffle_wire::local::Entry;
 
 use crate::{
     cache::SampleCache,
     config::NewList,
     sample_table::Positions,
-    tasks::{DiskPool, ListCause, ListTask, Listed, MOST_SWEEP_READS, Task},
+    tasks::{DiskPool, ListCause, ListSource, ListTask, Listed, ListedCopies, MOST_SWEEP_READS, Task},
 };
 
 /// Each takes a few lookups that miss the processor's cache, so these are some milliseconds.
@@ -46,7 +46,13 @@ pub struct Listing {
     is_being_read: Vec<bool>,
     absent: usize,
     positions: Arc<Positions>,
-    /// Samples that were written and have yet to be entered, oldest first.
+    /// The writes whose samples have yet to be entered, and how many they have.
+    writes: Vec<FreshRecords>,
+    written_samples: usize,
+    /// How many tasks are entering such, and how many entries those have made.
+    entering_writes: usize,
+    entries_from_writes: usize,
+    /// Other samples that were written and have yet to be entered, oldest first.
     arrivals: VecDeque<RecordId>,
     /// What is left of a pass over the store's rows.
     rows: Range<usize>,
@@ -106,6 +112,10 @@ impl Listing {
             is_being_read: vec![false; len],
             absent: len,
             positions,
+            writes: Vec::new(),
+            written_samples: 0,
+            entering_writes: 0,
+            entries_from_writes: 0,
             arrivals: VecDeque::new(),
             rows: 0..0,
             departures: cache.policy.store.watch_departures(),
@@ -180,9 +190,17 @@ impl Listing {
     }
 
     /// Likewise, for samples that have been written since.
-    pub fn enter_ahead(&mut self, arrivals: Vec<RecordId>) {
-        self.sweeps_ahead |= !arrivals.is_empty();
-        self.arrivals.extend(arrivals);
+    pub fn enter_ahead(&mut self, writes: Vec<FreshRecords>) {
+        for write in writes.into_iter().filter(|write| write.samples().len() > 0) {
+            self.sweeps_ahead = true;
+            // Records that wait take memory, and a task enters them whether or not the list has them.
+            if self.written_samples < POSITIONS_A_TURN && self.entries_from_writes < self.samples.len() {
+                self.written_samples += write.samples().len();
+                self.writes.push(write);
+            } else {
+                self.arrivals.extend(write.samples());
+            }
+        }
     }
 
     /// Has this sample listed ahead of any sweep, and those that follow it.
@@ -222,16 +240,12 @@ impl Listing {
 
     /// `first_row` is given if the records are in consecutive rows of the store.
     fn positions_of(&self, records: &[RecordId], first_row: Option<usize>) -> Vec<Candidate> {
-        let mut found = Vec::with_capacity(records.len());
-        for (first, some) in (0..).step_by(PREFETCHED).zip(records.chunks(PREFETCHED)) {
-            let samples = (first..).zip(some).filter_map(|(nth, record)| Some((nth, record.sample()?)));
-            self.positions.prefetch(samples.clone().map(|(_, sample)| sample));
-            for (nth, sample) in samples {
-                let row = first_row.map(|row| row + nth);
-                found.extend(self.positions.get(sample).map(|at| Candidate { at: at as usize, sample, row }));
-            }
-        }
-        found
+        let candidate = |(nth, at): (u32, u32)| Candidate {
+            at: at as usize,
+            sample: records[nth as usize].greatest_sample(),
+            row: first_row.map(|row| row + nth as usize),
+        };
+        self.positions.find_each(records).into_iter().map(candidate).collect()
     }
 
     fn candidates(&self, positions: impl Iterator<Item = usize>) -> Vec<Candidate> {
@@ -241,10 +255,13 @@ impl Listing {
             .collect()
     }
 
+    fn least_arrivals(&self) -> usize {
+        if self.sweeps_ahead { LEAST_ARRIVALS.min(self.absent / 2) } else { 0 }
+    }
+
     /// The next positions of the passes that are under way.
     fn next_to_sweep(&mut self, cache: &SampleCache) -> Option<Vec<Candidate>> {
-        let least_arrivals = if self.sweeps_ahead { LEAST_ARRIVALS.min(self.absent / 2) } else { 0 };
-        if self.arrivals.len() > least_arrivals {
+        if self.arrivals.len() > self.least_arrivals() {
             let arrivals = Vec::from_iter(self.arrivals.drain(..self.arrivals.len().min(POSITIONS_A_TURN)));
             return Some(self.positions_of(&arrivals, None));
         }
@@ -253,7 +270,7 @@ impl Listing {
             let held = Vec::from_iter(rows.filter_map(|row| cache.store().sample_in_row(row)));
             return Some(self.positions_of(&held, Some(first_row)));
         }
-        if self.sweep.is_empty() {
+        if self.sweep.is_empty() || self.entering_writes > 0 {
             return None;
         }
         let readable = self.states[self.sweep.clone()].iter().take_while(|&&it| it == EntryState::Readable);
@@ -282,7 +299,15 @@ impl Listing {
                 self.rows = 0..held;
             }
         }
-        if self.sweep_reads < MOST_SWEEP_READS.min(pool.width())
+        let most_reads = MOST_SWEEP_READS.min(pool.width());
+        if self.sweep_reads < most_reads && self.written_samples > self.least_arrivals() {
+            let source =
+                ListSource::Writes { writes: mem::take(&mut self.writes), slice: self.positions.clone() };
+            pool.submit(Task::List(ListTask { list: self.list.clone(), cause: ListCause::Sweep, source }));
+            (self.written_samples, self.entering_writes) = (0, self.entering_writes + 1);
+            self.sweep_reads += 1;
+        }
+        if self.sweep_reads < most_reads
             && let Some(positions) = self.next_to_sweep(cache)
         {
             self.update(positions, ListCause::Sweep, cache, pool);
@@ -294,8 +319,8 @@ impl Listing {
             for row in positions.filter_map(|position| cache.store().row_of(self.samples[position])) {
                 cache.store().describe_in(&mut records, row);
             }
-            let (list, positions) = (self.list.clone(), Vec::new());
-            pool.submit(Task::List(ListTask { list, cause: ListCause::Sweep, positions, records }));
+            let (list, source) = (self.list.clone(), ListSource::Index { positions: Vec::new(), records });
+            pool.submit(Task::List(ListTask { list, cause: ListCause::Sweep, source }));
             self.sweep_reads += 1;
         }
         has_news
@@ -341,26 +366,45 @@ impl Listing {
             ListCause::Sweep => self.sweep_reads -= 1,
             ListCause::Request => self.is_reading_requested = false,
         }
-        let are_still_held = cache.finish_describing(listed.records);
-        let entries = match listed.entries {
-            Ok(entries) => entries,
-            Err(error) => return self.begin_private_list(&error, cache),
-        };
-        for ((position, pointer), is_still_held) in entries.into_iter().zip(are_still_held) {
-            let at = position as usize;
-            self.is_being_read[at] = false;
-            let Some(pointer) = pointer.filter(|_| self.states[at] < EntryState::Current) else { continue };
-            listed.list.publish(at, pointer);
-            let mut state = EntryState::Named;
-            if is_still_held {
-                state = if self.is_still_servable(at, cache) {
-                    EntryState::Readable
-                } else {
-                    EntryState::Current
-                };
+        match (listed.copies, listed.entries) {
+            (ListedCopies::Described(described), Ok(entries)) => {
+                for ((at, pointer), is_still_held) in
+                    entries.into_iter().zip(cache.finish_describing(described))
+                {
+                    self.is_being_read[at as usize] = false;
+                    self.enter(at as usize, pointer, is_still_held, cache);
+                }
             }
-            self.set_state(at, state);
+            (ListedCopies::PlacedSince(since), Ok(entries)) => {
+                self.entering_writes -= 1;
+                self.entries_from_writes += entries.len();
+                let are_still_held = since.is_none_or(|since| cache.store().has_kept_all(since));
+                for (at, pointer) in entries {
+                    match pointer.filter(|_| are_still_held) {
+                        Some(pointer) => self.enter(at as usize, Some(pointer), true, cache),
+                        None => self.arrivals.push_back(self.samples[at as usize].into()),
+                    }
+                }
+            }
+            (copies, Err(error)) => {
+                if let ListedCopies::Described(described) = copies {
+                    cache.finish_describing(described);
+                }
+                self.begin_private_list(&error, cache)
+            }
         }
+    }
+
+    #[inline]
+    fn enter(&mut self, at: usize, pointer: Option<Pointer>, is_still_held: bool, cache: &SampleCache) {
+        let Some(pointer) = pointer.filter(|_| self.states[at] < EntryState::Current) else { return };
+        self.list.publish(at, pointer);
+        let state = match is_still_held {
+            false => EntryState::Named,
+            true if self.is_still_servable(at, cache) => EntryState::Readable,
+            true => EntryState::Current,
+        };
+        self.set_state(at, state);
     }
 
     /// Begins one read of the records that these positions lack. Returns whether any became readable without one.
@@ -405,7 +449,8 @@ impl Listing {
                 ListCause::Sweep => self.sweep_reads += 1,
                 ListCause::Request => self.is_reading_requested = true,
             }
-            pool.submit(Task::List(ListTask { list: self.list.clone(), cause, positions, records }));
+            let source = ListSource::Index { positions, records };
+            pool.submit(Task::List(ListTask { list: self.list.clone(), cause, source }));
         }
         has_news
     }
