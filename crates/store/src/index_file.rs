@@ -157,6 +157,11 @@ fn write_run(disk: &dyn Disk, run: &[Edit]) -> io::Result<()> {
     for (slot, _) in run.iter().filter(|_| has_gaps) {
         bytes[range(slot)].fill(0);
     }
+    // Records lie in the order of their placing. In so tight a loop, many are brought into the processor's cache at once.
+    let records = run.iter().filter_map(|&(_, record)| record);
+    std::hint::black_box(records.fold(0, |all, it| {
+        all ^ it.sequence ^ u64::from(it.hash[16]) ^ (it.key.len() + it.extents.len()) as u64
+    }));
     for (slot, record) in run {
         if let Some(record) = record {
             record.encode_into(&mut bytes[range(slot)], *slot);

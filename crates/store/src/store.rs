@@ -412,6 +412,12 @@ impl Store {
         CheckTask { copies, source, round }
     }
 
+    /// Adds the sample to the task, if it is written. Returns its size.
+    pub fn check_in(&self, task: &mut CheckTask, sample: RecordId) -> u64 {
+        task.copies.extend(self.written(sample));
+        self.size_of(sample).unwrap_or(0)
+    }
+
     /// The page cache can show that a sample is damaged, but only the device can verify it. The exception is a
     /// draft that was just completed: its first check is the one that whole samples get as they arrive.
     pub fn finish_check(&mut self, checked: Checked) -> Vec<(RecordId, Verdict)> {

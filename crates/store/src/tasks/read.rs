@@ -4,7 +4,7 @@
 
 use std::{borrow::Cow, io};
 
-use reshuffle_plan::{RecordKey, RecordLabel, SampleId};
+use reshuffle_plan::{RecordId, RecordKey, RecordLabel, SampleId};
 
 use crate::{
     data,
@@ -125,6 +125,10 @@ impl Checked {
 }
 
 impl CheckTask {
+    pub fn samples(&self) -> impl Iterator<Item = RecordId> {
+        self.copies.iter().map(|held| held.sample)
+    }
+
     pub fn run(self, disk: &dyn Disk) -> Checked {
         let Self { mut copies, source, round } = self;
         // Each of the two files is read from front to back.

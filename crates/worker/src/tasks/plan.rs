@@ -342,16 +342,17 @@ impl PlanTask {
     ) -> Option<ForeseeTask> {
         let ComingSlice { portion, members, plan, .. } = coming;
         let (next, us) = (portion.epoch.checked_add(1)?, members.index_of(&self.worker)?);
-        let tiles = match self.foreseen.take().filter(|it| it.slice.is_of(&self.spec, portion, members)) {
-            Some(foreseen) => foreseen.tiles,
-            None => coming.tiles(tiling, us, self.planner.layout_for(&self.spec, members)),
-        };
+        let (tiles, layout) =
+            match self.foreseen.take().filter(|it| it.slice.is_of(&self.spec, portion, members)) {
+                Some(foreseen) => (foreseen.tiles, Some(foreseen.layout)),
+                None => (coming.tiles(tiling, us, self.planner.layout_for(&self.spec, members)), None),
+            };
         share.tiles = plan.ascending().zip(tiles).collect();
         for source in sources {
             tiling.sort_by_band(&mut source.samples, &plan.positions, plan.samples.len());
         }
         let (spec, members) = (self.spec.clone(), members.clone());
-        (spec.rounds() == 1).then_some(ForeseeTask { spec, epoch: next, members, us, tiling })
+        (spec.rounds() == 1).then_some(ForeseeTask { spec, epoch: next, members, us, tiling, layout })
     }
 
     fn begun(&self, released: Option<&SlicePlan>) -> Option<Begun> {

@@ -199,10 +199,11 @@ impl Checks {
             return None;
         }
         self.urgent.retain(|&sample| store.size_of(sample).is_some());
-        let (batch, _) =
-            take_batch(self.urgent.extract_if(.., |&sample| store.is_written(sample)), BATCH_BYTES, store)?;
-        self.urgent_running.extend(&batch);
-        Some(store.begin_check(&batch, Source::PageCache, self.trust.round()))
+        let written = self.urgent.extract_if(.., |&sample| store.is_written(sample));
+        let task = store.begin_check(&[], Source::PageCache, self.trust.round());
+        let (task, _) = take_batch(task, written, BATCH_BYTES, store)?;
+        self.urgent_running.extend(task.samples());
+        Some(task)
     }
 
     /// Absent if nothing is due, or so many checks as may run `at_once` do.
@@ -215,19 +216,19 @@ impl Checks {
         if self.running.len() >= at_once {
             return None;
         }
-        let (batch, check) = self.next_batch(now, policy)?;
+        let (task, check) = self.next_batch(now, policy)?;
         self.begun += 1;
         self.running.insert(self.begun, check);
-        let task = policy.store.begin_check(&batch, Source::Device, self.trust.round());
         Some((Priority::Background { number: self.begun }, task))
     }
 
-    fn next_batch(&mut self, now: Time, policy: &Policy) -> Option<(Vec<RecordId>, Running)> {
-        let store = &policy.store;
+    fn next_batch(&mut self, now: Time, policy: &Policy) -> Option<(CheckTask, Running)> {
+        let (store, round) = (&policy.store, self.trust.round());
+        let task = || store.begin_check(&[], Source::Device, round);
         store.prefetch(&Vec::from_iter(self.side_information.iter().copied().take(BATCH_SAMPLES)));
         let unverified = iter::from_fn(|| self.side_information.pop_front())
             .filter(|&sample| store.is_written(sample) && store.verified_in(sample).is_none());
-        if let Some((batch, _)) = take_batch(unverified, BATCH_BYTES, store) {
+        if let Some((batch, _)) = take_batch(task(), unverified, BATCH_BYTES, store) {
             return Some((batch, Running::SideInformation));
         }
         // The lists overlap, so each waits for the checks of those before it.
@@ -238,11 +239,11 @@ impl Checks {
             let has_turn = self.running.values().all(|check| matches!(check, Running::Afterwards));
             let next =
                 || has_turn.then(|| self.afterwards.pop_older_than(EXPIRED.saturating_add(1), store))?;
-            Some((take_batch(iter::from_fn(next), BATCH_BYTES, store)?.0, Running::Afterwards))
+            Some((take_batch(task(), iter::from_fn(next), BATCH_BYTES, store)?.0, Running::Afterwards))
         })
     }
 
-    fn next_of_slice(&mut self, now: Time, policy: &Policy) -> Option<(Vec<RecordId>, Running)> {
+    fn next_of_slice(&mut self, now: Time, policy: &Policy) -> Option<(CheckTask, Running)> {
         let (Policy { store, plan, .. }, trust) = (policy, &self.trust);
         let renew_before = trust.renew_before(now, plan);
         let due_before = renew_before.unwrap_or(trust.trusted_from());
@@ -256,8 +257,13 @@ impl Checks {
             && due_before == trust.trusted_from();
         let most_bytes = if follows_stream { self.credit_bytes.min(BATCH_BYTES) } else { BATCH_BYTES };
         let oldest_hash = self.slice.oldest().filter(|_| most_bytes >= LEAST_CREDIT_BYTES)?;
-        let (batch, bytes) =
-            take_batch(iter::from_fn(|| self.slice.pop_older_than(due_before, store)), most_bytes, store)?;
+        let task = store.begin_check(&[], Source::Device, trust.round());
+        let (batch, bytes) = take_batch(
+            task,
+            iter::from_fn(|| self.slice.pop_older_than(due_before, store)),
+            most_bytes,
+            store,
+        )?;
         (self.credit_bytes, self.slice_read_at) = (self.credit_bytes.saturating_sub(bytes), now);
         Some((batch, Running::Slice { oldest_hash, bytes, plans: policy.plans }))
     }
@@ -324,19 +330,20 @@ impl Checks {
     }
 }
 
-/// The first of the samples, and their size. Absent if there are none.
+/// The task with the first of the samples, and their size. Absent if there are none. Each is added as it comes, while
+/// its row is still in the processor's cache.
 fn take_batch(
+    mut task: CheckTask,
     mut samples: impl Iterator<Item = RecordId>,
     most_bytes: u64,
     store: &Store,
-) -> Option<(Vec<RecordId>, u64)> {
-    let (mut batch, mut bytes) = (Vec::new(), 0);
+) -> Option<(CheckTask, u64)> {
+    let (mut count, mut bytes) = (0, 0);
     while bytes < most_bytes
-        && batch.len() < BATCH_SAMPLES
+        && count < BATCH_SAMPLES
         && let Some(sample) = samples.next()
     {
-        bytes += store.size_of(sample).unwrap_or(0);
-        batch.push(sample);
+        (count, bytes) = (count + 1, bytes + store.check_in(&mut task, sample));
     }
-    (!batch.is_empty()).then_some((batch, bytes))
+    (count > 0).then_some((task, bytes))
 }
