@@ -133,6 +133,8 @@ pub struct ExchangePlan {
     pub unkept: Vec<SampleId>,
     /// Owners keep only what they have room for, so it is no fault if one lacks a sample.
     pub owners_may_lack: bool,
+    /// The coming slice is written into so many tiles that each write should be long.
+    pub has_many_tiles: bool,
     /// Present if other peers may hold what the sources do not give, or what the released slice lacks.
     pub refill: Option<Arc<RefillPlan>>,
 }
@@ -494,6 +496,7 @@ impl PlanTask {
             sources,
             unkept,
             owners_may_lack: !is_plain,
+            has_many_tiles: false,
             second_holders: heritage.map(|it| (it.release.members.clone(), second_holders)),
             refill,
         })

@@ -84,15 +84,19 @@ impl Tiling {
         tiles
     }
 
+    pub fn has_bands(self) -> bool {
+        self.bands > 1
+    }
+
     fn tile(self, Fate { band, column, stay, .. }: Fate) -> u16 {
         // Bands leave no tiles over for the columns of those that stay.
-        let column = if stay == 0 || self.bands == 1 { column } else { 0 };
+        let column = if stay == 0 || !self.has_bands() { column } else { 0 };
         Departure::tile_at(usize::from(stay) * self.columns + usize::from(column), band.into())
     }
 
     /// Puts the samples that one owner will be asked for in the order of their bands, so that a write has few tiles.
     pub fn sort_by_band(self, samples: &mut Vec<SampleId>, slice: &Positions, slice_samples: usize) {
-        if self.bands > 1 {
+        if self.has_bands() {
             let mut bands = vec![Vec::new(); self.bands];
             for sample in samples.drain(..) {
                 bands[self.band(slice.get(sample).next().unwrap_or(0), slice_samples)].push(sample);

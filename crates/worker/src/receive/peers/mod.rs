@@ -40,7 +40,7 @@ use rustc_hash::FxHashSet;
 pub use self::opened::Opened;
 use self::{
     owner::{Owner, Part},
-    quarantine::{Answer, Quarantine},
+    quarantine::{Answer, Gathering, Quarantine},
     refill::Refill,
     speeds::Speeds,
     visit::{Heard, Visit},
@@ -317,8 +317,7 @@ impl PeerTransport {
         if exchange.owners_wait_for_a_sync(fetching_bytes, cache) {
             cache.pipeline.sync_soon();
         }
-        let are_coming = exchange.visits.values().any(Visit::awaits_owner);
-        let ask_at = exchange.quarantine.ask(now, are_coming, senders, out);
+        let ask_at = exchange.quarantine.ask(now, exchange.gathering(), senders, out);
         // A holder that was given up without a visit has left samples for the next.
         let has_more = exchange.refill.as_ref().is_some_and(Refill::has_samples_to_pass_on);
         let visits_at = exchange.waiting.iter().map(|owner| owner.visit_at);
@@ -446,6 +445,16 @@ impl Exchange {
         let asked = self.visits.values().flat_map(Visit::requests).map(|request| request.room_bytes);
         let refilling = self.refill.as_ref().map(|refill| refill.room_bytes);
         asked.chain(refilling).fold(self.quarantine.room_bytes(), u64::saturating_add)
+    }
+
+    fn gathering(&self) -> Gathering {
+        // Trainers may be waiting for a refill, and other workers for the receipts that bring them room.
+        let has_time = !self.lacks_room && self.refill.as_ref().is_none_or(Refill::is_idle);
+        match self.visits.values().any(Visit::awaits_owner) {
+            false => Gathering::NONE,
+            true if self.plan.has_many_tiles && has_time => Gathering::FOR_TILES,
+            true => Gathering::BRIEF,
+        }
     }
 
     /// Ends the visits to the former addresses of these workers. A machine that is gone would never hang up.

@@ -16,10 +16,21 @@ use crate::{
 
 /// Copying goes on while a verdict is awaited, up to this much memory. That is 200 MB/s with senders 150 ms away.
 const MOST_BYTES: u64 = 64 << 20;
-/// Labels are gathered for one request until this much waits, or for this long.
-const GATHER_BYTES: u64 = 4 << 20;
-const GATHER_FOR: Duration = ms(20);
 const ASK_AGAIN_AFTER: Duration = ms(100);
+
+/// Labels are gathered for one request until so much waits, or for so long. Their samples are then written together.
+#[derive(Clone, Copy)]
+pub struct Gathering {
+    bytes: u64,
+    lasts: Duration,
+}
+
+impl Gathering {
+    pub const NONE: Self = Self { bytes: 0, ..Self::BRIEF };
+    pub const BRIEF: Self = Self { bytes: 4 << 20, lasts: ms(20) };
+    /// A write leaves each tile in the middle of a page, which the next must write again, and may have to read first.
+    pub const FOR_TILES: Self = Self { bytes: 16 << 20, lasts: ms(2000) };
+}
 
 /// What an owner has sent for one request.
 pub struct Answer {
@@ -52,7 +63,7 @@ pub struct Quarantine {
     /// The request under way, and how many of the next answers it is about.
     asked: Option<(RequestId, usize)>,
     bytes: u64,
-    ask_at: Option<Time>,
+    gathers_since: Option<Time>,
     retry_at: Time,
     /// Those that the cache has yet to get through, without their blocks.
     unwritten: VecDeque<(Mark, Answer)>,
@@ -149,11 +160,11 @@ impl Quarantine {
         self.judged += answers;
     }
 
-    /// Asks a sender about the labels that wait, at once unless more `are_coming`. Returns when to be called again.
+    /// Asks a sender about the labels that wait, once they have been gathered. Returns when to be called again.
     pub fn ask(
         &mut self,
         now: Time,
-        are_coming: bool,
+        gathering: Gathering,
         senders: &mut Upstream,
         out: &mut Outbox,
     ) -> Option<Time> {
@@ -161,8 +172,8 @@ impl Quarantine {
             return None;
         }
         let waiting = self.answers.range(self.judged..);
-        let gathers = are_coming && waiting.clone().map(Answer::memory_bytes).sum::<u64>() < GATHER_BYTES;
-        let gathered_at = *self.ask_at.get_or_insert(now + GATHER_FOR);
+        let gathers = waiting.clone().map(Answer::memory_bytes).sum::<u64>() < gathering.bytes;
+        let gathered_at = *self.gathers_since.get_or_insert(now) + gathering.lasts;
         let ask_at = self.retry_at.max(if gathers { gathered_at } else { now });
         if now < ask_at {
             return Some(ask_at);
@@ -175,7 +186,7 @@ impl Quarantine {
             claims.extend_from_slice(&answer.claims);
             answers += 1;
         }
-        (self.asked, self.ask_at) = (Some((senders.check_labels(claims, out), answers)), None);
+        (self.asked, self.gathers_since) = (Some((senders.check_labels(claims, out), answers)), None);
         None
     }
 }
