@@ -83,7 +83,7 @@ impl BlockingStore {
     /// Writes what has been placed, and erases the records of what has been removed.
     pub fn write(&mut self) -> Result<(), DiskError> {
         let written = self.store.begin_write_or_erasure().run(&*self.disk);
-        self.store.finish_write(written)
+        self.store.finish_write(written).map(drop)
     }
 
     pub fn sync(&mut self) -> Result<(), DiskError> {

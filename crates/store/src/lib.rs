@@ -59,6 +59,7 @@ pub use disk::{
     free_bytes,
 };
 pub use error::{DiskError, OpenError, Rejected};
+pub use fresh::{FreshRecords, Since};
 pub use header::Header;
 pub use holdings::Round;
 pub use landing::{Landed, Landing};

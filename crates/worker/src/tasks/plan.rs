@@ -268,6 +268,9 @@ impl PlanTask {
         {
             self.keep_copies(share, &refill.deals, tiling.is_some());
         }
+        if let Some(exchange) = &mut exchange {
+            exchange.has_many_tiles = tiling.is_some_and(Tiling::has_bands);
+        }
         let foresee =
             share.as_mut().ok().zip(coming.as_ref().zip(tiling)).and_then(|(share, (coming, tiling))| {
                 self.lay_out(tiling, share, coming, exchange.as_mut().map_or(&mut [], |it| &mut it.sources))

@@ -76,6 +76,7 @@ fn copy_despite(
         second_holders: None,
         unkept: Vec::new(),
         owners_may_lack: false,
+        has_many_tiles: false,
         refill: None,
     });
     taker.peers.pacer.bits_per_second = taker_cap;
@@ -203,6 +204,7 @@ fn plan_of_two(source: Source) -> ExchangePlan {
         second_holders: None,
         unkept: Vec::new(),
         owners_may_lack: false,
+        has_many_tiles: false,
         refill: None,
     }
 }
