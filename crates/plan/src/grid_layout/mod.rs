@@ -28,6 +28,7 @@ use crate::{
 
 /// Planning so many of a worker's samples takes about a quarter of a second.
 const SAMPLES_A_THREAD: u64 = 1 << 17;
+const KEEPERS_A_THREAD: u64 = 1 << 15;
 
 pub(crate) struct GridLayout {
     spec: JobSpec,
@@ -84,7 +85,11 @@ impl Layout for GridLayout {
 
     fn keepers(&mut self, epoch: Epoch, leg: Leg, samples: &[SampleId]) -> Vec<Option<WorkerIx>> {
         let clocks = Clocks::between_peers(&self.grid, epoch, leg);
-        samples.iter().map(|&sample| Some(self.dealing.worker(clocks.keeper(&self.grid, sample)?))).collect()
+        let (grid, dealing) = (&self.grid, &self.dealing);
+        let threads = threads_for((samples.len() as u64).div_ceil(KEEPERS_A_THREAD));
+        let parts = samples.chunks(samples.len().div_ceil(threads).max(1)).collect();
+        let keeper = |&sample: &SampleId| Some(dealing.worker(clocks.keeper(grid, sample)?));
+        in_parallel(parts, |part: &[_]| Vec::from_iter(part.iter().map(keeper))).concat()
     }
 
     fn owners(&mut self, epoch: Epoch, leg: Leg, sample: SampleId) -> SmallVec<[WorkerIx; 8]> {

@@ -13,6 +13,8 @@ use crate::sample_table::Positions;
 
 /// Samples that stay are told apart for as long as they are more than this part of the slice, and for so many epochs.
 const FEW_STAYING_DIVISOR: usize = 256;
+/// Among more workers so few samples come back that they are not worth a second pass over the slice.
+const MOST_WORKERS_WITH_RETURNS: u32 = 128;
 const LONGEST_STAY: u8 = 8;
 
 #[derive(Clone, Copy)]
@@ -77,7 +79,7 @@ impl Tiling {
             }
             open.truncate(left);
             samples.truncate(left);
-            if left <= slice.len() / FEW_STAYING_DIVISOR {
+            if left <= slice.len() / FEW_STAYING_DIVISOR || workers > MOST_WORKERS_WITH_RETURNS {
                 break;
             }
         }
