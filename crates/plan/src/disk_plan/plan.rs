@@ -328,9 +328,19 @@ fn first_entries(
         [validation, pinned].map(|it| it.into_iter().map(RecordId::from).peekable());
     let is_all_offered = !matches!(share.stream, Stream::Step | Stream::Exchange | Stream::Rest);
     loop {
-        let next =
-            [holdings.peek().map(|it| it.record), validation.peek().copied(), held.peek().map(|it| it.0)];
+        // What trainers lack gets its row now, since rows that are added later take far longer to find.
+        let lacked = pinned.peek().copied().filter(|_| !share.has_rounds);
+        let next = [
+            holdings.peek().map(|it| it.record),
+            validation.peek().copied(),
+            held.peek().map(|it| it.0),
+            lacked,
+        ];
         let Some(record) = next.into_iter().flatten().min() else { break };
+        let mut is_readable = false;
+        while let Some(next) = pinned.next_if(|&next| next <= record) {
+            is_readable = next == record;
+        }
         let mut entry = Entry::new(0, Place::None);
         while let Some(holding) = holdings.next_if(|it| it.record == record) {
             entry.place = holding.due.map_or(Place::Lasting, |due| {
@@ -343,9 +353,8 @@ fn first_entries(
                 (Place::Validation, Some(Departure::after(Holding { record, due: None })));
         }
         while let Some((_, size)) = held.next_if(|it| it.0 == record) {
-            while pinned.next_if(|&next| next < record).is_some() {}
             (entry.size, entry.held, entry.departure) = (size, true, None);
-            entry.pinned = pinned.peek() == Some(&record);
+            entry.pinned = is_readable;
         }
         if !entry.held {
             entry.size = sizes.bounds(record).0;

@@ -194,7 +194,8 @@ impl Worker {
             self.receiver.ahead.follow(waits_at, slice, cache);
         }
         self.receiver.fetch_awaited_repeats(now, awaited, cache);
-        let reading = Reading { slice, early_start: state.early_start(), awaited, waits_at };
+        let positions = state.released().map(|slice| &*slice.positions);
+        let reading = Reading { slice, positions, early_start: state.early_start(), awaited, waits_at };
         let due_at = self.receiver.poll(now, reading, cache, out);
         if let Some(task) = self.receiver.peers.next_task() {
             self.pool.submit(Task::FindHolders(Box::new(task)));

@@ -9,7 +9,6 @@ use reshuffle_wire::{
     control::EarlyStart,
     relay::{FetchList, MAX_FETCH_SAMPLES},
 };
-use rustc_hash::FxHashMap;
 
 use super::{
     backoff::FetchBackoff,
@@ -19,6 +18,7 @@ use super::{
 };
 use crate::{
     cache::{Mark, SampleCache},
+    sample_table::Positions,
     throttle::Throttle,
 };
 
@@ -96,6 +96,8 @@ impl FetchQueue {
 pub struct Reading<'a> {
     /// Their slice, in training order.
     pub slice: &'a [SampleId],
+    /// Absent if they have no slice.
+    pub positions: Option<&'a Positions>,
     /// Whether they start early, and so will soon wait for whatever the coming slice lacks.
     pub early_start: Option<EarlyStart>,
     /// After an early release, the samples that reads wait for, in training order.
@@ -112,18 +114,11 @@ impl Reading<'_> {
         let is_wanted = |sample| self.early_start == Some(EarlyStart::Released) || plan.is_pinned(sample);
         let mut samples = plan.to_fetch();
         if samples.first().is_some_and(|&first| is_wanted(first)) {
-            // Backwards, so that a sample that is read twice keeps its first position.
-            let missing = self
-                .slice
-                .iter()
-                .zip(0..self.slice.len() as u32)
-                .rev()
-                .filter(|&(&it, _)| is_wanted(it) && !plan.holds(it));
-            let positions: FxHashMap<_, _> = missing.collect();
+            let position_of = |sample| self.positions.filter(|_| is_wanted(sample))?.get(sample).min();
             // With rounds, the coming samples may wait for room that trainers free only once they have validated.
             let goes_first = |sample| plan.has_rounds() && plan.is_in_validation_part(sample);
             samples.sort_by_cached_key(|it| {
-                (!plan.is_pinned(*it), !goes_first(*it), *positions.get(it).unwrap_or(&u32::MAX))
+                (!plan.is_pinned(*it), !goes_first(*it), position_of(*it).unwrap_or(u32::MAX))
             });
         }
         samples

@@ -13,6 +13,7 @@ use reshuffle_wire::{
 
 use super::*;
 use crate::cache::tests::{Rig, slice_of};
+use crate::sample_table::Positions;
 
 impl Receiver {
     pub(super) fn turn(&mut self, now: Time, rig: &mut Rig, out: &mut Outbox) {
@@ -104,7 +105,8 @@ fn a_read_of_a_lost_sample_does_not_wait_for_a_new_list_of_fetches() {
     let (rig, slice) = (&mut Rig::wanting(Share::NONE, 4, 100), [3, 2, 1, 0].map(SampleId));
     let mut receiver = Receiver::connected(rig);
     slice[1..3].iter().for_each(|&sample| rig.cache.policy.pin(sample));
-    let reading = Reading { slice: &slice, waits_at: &[1], ..Reading::default() };
+    let positions = Some(&Positions::in_slice(&slice));
+    let reading = Reading { slice: &slice, positions, waits_at: &[1], ..Reading::default() };
     let fetches = receiver.fetches_while(reading, Time::ZERO, rig);
     assert!(matches!(&fetches[..], [(_, wanted)] if wanted.samples == slice[1..3]));
 }
@@ -158,7 +160,8 @@ fn a_read_overtakes_hundreds_of_unreadable_samples_which_are_asked_for_seldom() 
     let (rig, slice) = (&mut Rig::wanting(Share::NONE, 300, 1 << 20), Vec::from_iter((0..300).map(SampleId)));
     let receiver = &mut Receiver::connected(rig);
     slice.iter().for_each(|&sample| rig.cache.policy.pin(sample));
-    let reading = |waits_at| Reading { slice: &slice, waits_at, ..Reading::default() };
+    let positions = Some(&Positions::in_slice(&slice));
+    let reading = |waits_at| Reading { slice: &slice, positions, waits_at, ..Reading::default() };
     assert!(serve(receiver, rig, reading(&[0]), 0..30, |sample| sample == 299) < 35);
     serve(receiver, rig, reading(&[0, 299]), 30..33, |sample| sample == 299);
     assert!(rig.cache.plan().holds(SampleId(299)));
