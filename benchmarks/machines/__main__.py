@@ -7,7 +7,8 @@ here go to the master, such as --transport, --rate and --evict-after.
     python -m benchmarks.machines --me "$(hostname)" --job first-try --dir /scratch --observer a \\
         --masters a --senders b,c --hosts d,e,f --corpus synthetic:samples=3000,size=1000000 --transport peers
 
-Every machine keeps a record and sends it to the observer, which prints the figures and the checker's verdict.
+Every machine keeps a record and sends it to the observer, which prints a table of where the time went,
+and the checker's verdict. The table is fullest with --checksums and --bare-s 10.
 Any other machine may be cut off, lose power or be destroyed meanwhile. To bring one back, run its command
 again. The run ends after --epochs, or when the observer gets SIGTERM or SIGINT.
 """
@@ -41,7 +42,7 @@ def parse_args():
     # to 3.5 s, on one machine). See journal/on-real-machines.md and journal/electing-through-etcd.md.
     parser.add_argument("--credentials", help="[default: no TLS]")
     parser.add_argument("--etcd", metavar="URLS", help="one that is already running; several masters need it")
-    for role, port in [("observer", 7300), ("master", 7400), ("relay", 8400)]:
+    for role, port in [("observer", 7300), ("master", 7400), ("relay", 8400), ("bare", 9400)]:
         parser.add_argument(f"--{role}-port", type=int, default=port, metavar="PORT")
 
     roles = parser.add_argument_group(
@@ -72,7 +73,7 @@ def parse_args():
     run.add_argument(
         "--checksums",
         action="store_true",
-        help="record a checksum for each slice, and no keys: for billions of synthetic samples of one size."
+        help="record a checksum for each slice, and no keys: for a large synthetic corpus."
         " Trainers read every epoch, and no machine may be lost",
     )
     run.add_argument(
@@ -80,6 +81,9 @@ def parse_args():
         type=float,
         help="with --checksums: replace a worker by an empty one in each epoch, so long after it could ask",
     )
+    # Gives the table the hardware's limit. Off, since it adds three times its length to a run, needs
+    # blake3 and opens a port on each machine. Turn it on when timing. See journal/where-the-time-goes.md.
+    run.add_argument("--bare-s", type=float, help="first time the bare network for so long, and the disks")
     run.add_argument("--patience-s", type=float, default=900, help="an epoch that takes longer ends the run")
     run.add_argument("--skew-s", type=float, default=0.1, help="how far the machines' clocks may differ")
 

@@ -1,11 +1,12 @@
 """Trainers and a judge for a corpus too large to list: each slice is recorded as a checksum of its keys.
 
-A trainer compares every byte with what the synthetic corpus must hold. The checksum is a sum of hashes,
-so the slices of an epoch add up to the corpus's if they hold each sample exactly once.
+The client checks each sample's hash. A trainer then compares it with what the synthetic corpus must hold:
+every byte of short samples of one size, and otherwise the size and three words, or it would set the pace.
+The checksum is a sum of hashes, so an epoch's slices add up to the corpus's if they hold each sample once.
 """
 
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -14,9 +15,12 @@ import numpy
 
 import reshuffle
 
-from .listing import contents, mix, synthetic_settings
+from .histogram import bin_of
+from .listing import contents, log_normal_size, mix, synthetic_settings, words
 
 BATCH = 1 << 14
+BATCH_BYTES = 1 << 20
+LONGEST_COMPARED_WHOLE = 1024
 SALTS = (0x243F6A8885A308D3, 0x13198A2E03707344)
 
 
@@ -30,17 +34,37 @@ def checksum(numbers: numpy.ndarray) -> int:
     return total
 
 
+def count_wrong(corpus: str, numbers: numpy.ndarray, read: list[bytes]) -> int:
+    samples, size, sigma, seed = synthetic_settings(corpus)
+    if not sigma and size <= LONGEST_COMPARED_WHOLE:
+        expected = contents(seed, numbers, size)
+        return sum(sample != row.tobytes() for sample, row in zip(read, expected, strict=True))
+    sizes = [log_normal_size(size, sigma, (number + 0.5) / samples) for number in numbers.tolist()]
+    places = numpy.array(sizes, "<u8")[:, None] * numpy.arange(3, dtype="<u8") // numpy.uint64(16)
+    rows = zip(read, sizes, (places * 8).tolist(), words(seed, numbers, places), strict=True)
+    return sum(
+        len(sample) != size
+        or not all(row[i].tobytes().startswith(sample[at : at + 8]) for i, at in enumerate(offsets))
+        for sample, size, offsets, row in rows
+    )
+
+
 def read_slice(socket: Path, corpus: str, epoch: int, stripe: tuple[int, int]) -> dict[str, Any]:
     """Asks for the epoch and reads all of it. `stripe` is this trainer's part in summing up the corpus."""
-    samples, size, _, seed = synthetic_settings(corpus)
+    samples, size, _, _ = synthetic_settings(corpus)
+    batch, reads = min(max(BATCH_BYTES // size, 1), BATCH), Counter[str]()
     with reshuffle.connect(socket, timeout=None) as worker:
         part = worker.epoch(epoch, progress=False)
-        began, total, wrong = time.monotonic(), 0, 0
-        for first in range(0, len(part), BATCH):
-            numbers = numpy.array([*map(int, part.keys[first : first + BATCH])], "<u8")
-            read, expected = part[first : first + BATCH], contents(seed, numbers, size)
-            wrong += sum(sample != row.tobytes() for sample, row in zip(read, expected, strict=True))
+        got_at, total, wrong, read_bytes = time.time(), 0, 0, 0
+        for start in range(0, len(part), BATCH // batch * batch):
+            numbers = numpy.array([*map(int, part.keys[start : start + BATCH // batch * batch])], "<u8")
             total += checksum(numbers)
+            for first in range(0, len(numbers), batch):
+                asked_at = time.perf_counter()
+                read = part[start + first : start + first + batch]
+                reads[bin_of(time.perf_counter() - asked_at)] += 1
+                wrong += count_wrong(corpus, numbers[first : first + batch], read)
+                read_bytes += sum(map(len, read))
         return {
             "epoch": part.epoch,
             "members": len(part.members),
@@ -48,7 +72,10 @@ def read_slice(socket: Path, corpus: str, epoch: int, stripe: tuple[int, int]) -
             "wrong": wrong,
             "checksum": total,
             "stripe": checksum(numpy.arange(stripe[0], samples, stripe[1], dtype="<u8")),
-            "read_s": time.monotonic() - began,
+            "got_at": got_at,
+            "read_s": time.time() - got_at,
+            "bytes": read_bytes,
+            "reads": reads,
         }
 
 

@@ -40,9 +40,13 @@ def log_normal_size(mean_bytes, sigma, quantile):
 
 def contents(seed: int, numbers: numpy.ndarray, size: int) -> numpy.ndarray:
     """A row for each sample: the output of SplitMix64, from a state that the seed and its number fix."""
+    return words(seed, numbers, numpy.arange(size // 8 + 1, dtype="<u8")).view("u1")[:, :size]
+
+
+def words(seed: int, numbers: numpy.ndarray, places: numpy.ndarray) -> numpy.ndarray:
+    """A row for each sample, with its words of eight bytes at these places."""
     states = mix(mix(numpy.array([seed ^ STEP], "<u8")) + numbers)
-    counters = numpy.arange(1, size // 8 + 2, dtype="<u8") * numpy.uint64(STEP) + states[:, None]
-    return mix(counters).view("u1")[:, :size]
+    return mix((places + numpy.uint64(1)) * numpy.uint64(STEP) + states[:, None])
 
 
 def mix(words):

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import multiprocessing
+import os
 import shutil
 import threading
 import time
@@ -13,7 +14,7 @@ from tests.cluster import Processes
 from tests.faults.observe import disk_usage
 from tests.faults.trainer import Trainer
 
-from . import checksums, nodes, usage
+from . import bare, checksums, nodes, usage, worker_log
 from .listing import synthetic_listing
 from .records import FINISHED, SentRecord
 
@@ -27,8 +28,12 @@ class LocalNodes:
 
     def __init__(self, args: Namespace, mine: list[nodes.Node]) -> None:
         self._dir, self._lock, self._running = args.dir, threading.Lock(), Processes()
+        self._roles, self._cpu = {node.name: node.role for node in mine}, usage.CpuAccounts()
+        workers = [node.name for node in mine if node.role == "worker"]
+        self.logs = {name: worker_log.WorkerLog(args.dir / args.me / f"{name}.log") for name in workers}
         for node in mine:
-            self._running.start(node.name, nodes.command(args, node))
+            log = self.logs[node.name].path if node.name in workers else None
+            self._running.start(node.name, nodes.command(args, node), log=log)
 
     def look(self) -> tuple[dict[str, int], dict[str, Any]]:
         """The status of each node that has ended by itself since the last look, and the others' usage."""
@@ -36,15 +41,16 @@ class LocalNodes:
             statuses = self._running.ended()
             for name in statuses:
                 self._running.kill(name)
-            pids = [process.pid for process in self._running.values()]
-            figures = {"counters": usage.counters(pids), "peak_memory_bytes": usage.peak_memory_bytes(pids)}
-            return statuses, figures
+            ours = {process.pid: self._roles[name] for name, process in self._running.items()}
+            trainers = {child.pid or 0: "trainer" for child in multiprocessing.active_children()}
+            counters = usage.counters() | self._cpu.totals(ours | trainers | {os.getpid(): "harness"})
+            return statuses, {"counters": counters, "peak_memory_bytes": usage.peak_memory_bytes([*ours])}
 
     def replace(self, worker: str) -> None:
         with self._lock:
             command = self._running.kill(worker)
             shutil.rmtree(self._dir / worker, ignore_errors=True)
-            self._running.start(worker, command)
+            self._running.start(worker, command, log=self.logs[worker].path)
 
     def close(self) -> None:
         with self._lock:
@@ -55,13 +61,21 @@ def run(args):
     folder, mine = args.dir / args.me, list(nodes.nodes_on(args, args.me))
     workers = [node.name for node in mine if node.role == "worker"]
     folder.mkdir(parents=True, exist_ok=True)
-    record = SentRecord(folder, args.job, args.me, (args.observer, args.observer_port), args.patience_s)
+    address = args.observer, args.observer_port
+    # With checksums no machine may be lost, and a sync would wait behind the worker's.
+    record = SentRecord(folder, args.job, args.me, address, args.patience_s, is_durable=not args.checksums)
     if not record.is_new:
         record.write("fault", began=time.time(), name="restart", nodes=[node.name for node in mine])
     elif workers and not args.checksums:
         hosts = sorted(set(args.hosts[: args.workers]))
         record.write("listing", samples=synthetic_listing(args.corpus, hosts.index(args.me), len(hosts)))
-    record.await_start()
+    measures = args.bare_s and record.is_new
+    if measures:
+        bare.listen(args)
+    record.connect()
+    if measures and record.measuring.wait():
+        record.write("bare", machine=args.me, cores=len(os.sched_getaffinity(0)), loops=bare.measure(args))
+    record.started.wait()
     with contextlib.closing(LocalNodes(args, mine)) as processes:
         threading.Thread(target=train_all, args=[args, record, processes, workers], daemon=True).start()
         watch(args, record, processes, [] if args.checksums else workers)
@@ -79,6 +93,9 @@ def watch(args, record, processes, workers):
         for name, status in ended.items():
             record.write("failure", message=f"{name} ended by itself, with status {status}")
         record.write("usage", machine=args.me, life=life, **figures)
+        for worker, log in processes.logs.items():
+            if news := log.news():
+                record.write("log", worker=worker, **news)
         for worker in workers if look % LOOKS_A_DISK_LOOK == 0 else []:
             with contextlib.suppress(FileNotFoundError):
                 record.write("disk", worker=worker, **disk_usage(args.dir / worker))

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from . import worker_log
+
 
 @dataclass(frozen=True)
 class Node:
@@ -39,7 +41,9 @@ def nodes_on(args, machine):
         yield Node("relay", f"r{number}", [*follow, *flags])
     for name in (f"w{number}" for number in range(args.workers)):
         if host_of(args, name) == machine:
-            yield Node("worker", name, [*follow, "--dir", args.dir / name, *args.worker_flags])
+            yield Node(
+                "worker", name, [*follow, "--dir", args.dir / name, *worker_log.FLAGS, *args.worker_flags]
+            )
 
 
 def command(args, node):

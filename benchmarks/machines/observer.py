@@ -10,10 +10,13 @@ from tests.faults import checker
 from tests.faults.observe import StatusRecorder
 from tests.faults.trainer import Record
 
-from . import checksums, figures, nodes
+from . import checksums, figures, nodes, table
+from .milestones import MilestoneRecorder
 from .records import Collector
 
-LOOK_EVERY_S = 1
+LOOK_EVERY_S = 0.2
+# The checker needs fewer looks than the milestones do.
+RECORD_EVERY_S = 1
 
 
 def run(args):
@@ -25,15 +28,20 @@ def run(args):
         signal.signal(number, lambda *_: interrupted.set())
     collector = Collector(folder, args.job, args.observer_port)
     deadline = time.monotonic() + args.patience_s
-    while missing := args.machines - collector.arrived:
-        if interrupted.wait(0.1) or time.monotonic() > deadline:
-            return f"these machines did not come: {', '.join(sorted(missing))}"
-    collector.say(b"start")
-    operator = Operator(args, Record(folder / "operator.jsonl"))
+    steps = [(collector.arrived, b"measure"), (collector.measured, b"start")]
+    for machines, word in steps if args.bare_s else [(collector.arrived, b"start")]:
+        while missing := args.machines - machines:
+            if interrupted.wait(0.1) or time.monotonic() > deadline:
+                return f"these machines did not come: {', '.join(sorted(missing))}"
+        collector.say(word)
+    record = Record(folder / "operator.jsonl")
+    hosts = {f"w{it}": nodes.host_of(args, f"w{it}") for it in range(args.workers)}
+    record.write("start", hosts=hosts, corpus=args.corpus)
+    operator = Operator(args, record)
     while not (operator.is_job_over(collector.finished) or interrupted.wait(LOOK_EVERY_S)):
         operator.look()
     # Trainers may have seen the effect of an eviction since the last look.
-    operator.look()
+    operator.look(is_last=True)
     collector.say(b"stop")
     collector.await_records()
 
@@ -41,6 +49,8 @@ def run(args):
     lines = checker.read_lines(folder.glob("*.jsonl"))
     if operator.status:
         print(figures.describe(args, operator.status, lines), flush=True)
+        (folder / "table.md").write_text(text := table.describe(operator.status, lines))
+        print(f"\n{text}", flush=True)
     if args.checksums:
         return checksums.report(lines, args.corpus, args.workers, args.epochs)
     listing = {key: it for line in lines if line["kind"] == "listing" for key, it in line["samples"].items()}
@@ -51,9 +61,9 @@ class Operator:
     def __init__(self, args, record):
         self._args, self._record, self._statuses = args, record, StatusRecorder(record)
         self.status, self._last_serial, self._progress_at = None, 0, time.monotonic()
-        self._has_founded = False
+        self._has_founded, self._milestones, self._recorded_at = False, MilestoneRecorder(record), 0.0
 
-    def look(self):
+    def look(self, is_last=False):
         if not self._has_founded:
             self._has_founded = bool(self._command("init"))
         began = time.time()
@@ -69,6 +79,10 @@ class Operator:
                 self._last_serial, self._progress_at = epoch["serial"], time.monotonic()
                 print(figures.describe_epoch(epoch), flush=True)
         self.status = status
+        self._milestones.write(status)
+        if not is_last and time.monotonic() < self._recorded_at + RECORD_EVERY_S:
+            return
+        self._recorded_at = time.monotonic()
         self._statuses.write(began, status)
         returned = [it["name"] for it in status["workers"] if it["presence"] == "live" and not it["member"]]
         if returned and self._args.readmit:

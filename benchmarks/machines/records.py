@@ -2,6 +2,7 @@
 
 A machine connects, says who it is in one line, and sends its record from the first byte. After a break it
 does the same again. The observer says `start` once all machines have come, and `stop` at the end.
+Before the start it may say `measure`, and wait for every machine's `bare` line.
 """
 
 import contextlib
@@ -23,21 +24,27 @@ FINISHED = "finished"
 class SentRecord(Record):
     """A machine's record. It goes on from where a former life on the same disk left it."""
 
-    def __init__(self, folder, job, machine, address, patience_s):
+    def __init__(self, folder, job, machine, address, patience_s, is_durable):
+        self._is_durable = is_durable
         self.is_new = not (earlier := next(folder.glob("*.jsonl"), None))
         super().__init__(earlier or folder / f"{machine}.{uuid.uuid4().hex}.jsonl")
         self._greeting, self._address = {"job": job, "machine": machine, "file": self.path.name}, address
         self.started, self.stopped, self._grown = threading.Event(), threading.Event(), threading.Event()
+        self.measuring = threading.Event()
         self._sender = threading.Thread(target=self._keep_sending, args=[patience_s], daemon=True)
 
     def write(self, kind, **fields):
-        if not self.stopped.is_set():
+        if self.stopped.is_set():
+            return
+        if self._is_durable:
             super().write(kind, **fields)
-            self._grown.set()
+        else:
+            with self._lock, self.path.open("a") as file:
+                file.write(json.dumps({"kind": kind, "t": time.time(), **fields}) + "\n")
+        self._grown.set()
 
-    def await_start(self):
+    def connect(self):
         self._sender.start()
-        self.started.wait()
 
     def await_delivery(self):
         """After `stopped`, returns once the observer has it all."""
@@ -56,6 +63,7 @@ class SentRecord(Record):
             failures += 1
             time.sleep(RETRY_S)
         self.stopped.set()
+        self.measuring.set()
         self.started.set()
 
     def _send(self, link):
@@ -76,7 +84,7 @@ class SentRecord(Record):
     def _listen(self, link):
         with contextlib.suppress(OSError):
             for word in link.makefile("rb"):
-                {b"start\n": self.started, b"stop\n": self.stopped}[word].set()
+                {b"measure\n": self.measuring, b"start\n": self.started, b"stop\n": self.stopped}[word].set()
 
 
 class Collector:
@@ -85,8 +93,8 @@ class Collector:
     def __init__(self, folder, job, port):
         self._folder, self._job, self._lock = folder, job, threading.Lock()
         self._links, self._said = set(), b""
-        self.arrived, self.finished = set(), set()
-        """Machines that have connected, and those whose trainers have read the last epoch."""
+        self.arrived, self.measured, self.finished = set(), set(), set()
+        """Machines that have connected, that have run their bare loops, and whose trainers have ended."""
         listener = socket.create_server(("", port), backlog=1024)
         threading.Thread(target=self._accept, args=[listener], daemon=True).start()
 
@@ -130,5 +138,6 @@ class Collector:
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644), "wb", buffering=0) as file:
             for line in lines:
                 file.write(line)
-                if line.startswith(f'{{"kind": "{FINISHED}"'.encode()):
-                    self.finished.add(greeting["machine"])
+                for kind, machines in [("bare", self.measured), (FINISHED, self.finished)]:
+                    if line.startswith(f'{{"kind": "{kind}"'.encode()):
+                        machines.add(greeting["machine"])

@@ -372,7 +372,7 @@ impl PeerTransport {
     ) {
         let Some(exchange) = &mut self.exchange else { return };
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
-        match visit.receive(opened, exchange.quarantine.next_number(), cache) {
+        match visit.receive(now, opened, exchange.quarantine.next_number(), cache) {
             Ok(Heard::Welcome) => {}
             Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
             Ok(Heard::Busy) => {
@@ -567,7 +567,7 @@ impl Exchange {
                 if open_bytes >= WINDOW_BYTES || now < pacer.free_at() || is_full {
                     return;
                 }
-                if let Some(request) = visit.ask(most_bytes, reserved_bytes, cache, out) {
+                if let Some(request) = visit.ask(now, most_bytes, reserved_bytes, cache, out) {
                     pacer.charge(now, request.bytes);
                     open_bytes += request.bytes;
                     reserved_bytes = reserved_bytes.saturating_add(request.room_bytes);

@@ -47,6 +47,7 @@ enum Phase {
 #[derive(Default)]
 pub struct Request {
     parts: Vec<Part>,
+    asked_at: Time,
     /// The most that the samples in its answer can weigh. Their labels come on top.
     pub bytes: u64,
     /// The most room that it can take on the disk. A sample's first stripe takes all of the sample's.
@@ -154,12 +155,14 @@ impl Visit {
     /// Asks for the next parts, up to `most_bytes` unless the first alone is more. Absent if the first cannot be.
     pub fn ask(
         &mut self,
+        now: Time,
         most_bytes: u64,
         reserved_bytes: u64,
         cache: &SampleCache,
         out: &mut Outbox,
     ) -> Option<&Request> {
-        let (mut request, first) = (Request::default(), self.owner.parts.front()?);
+        let (mut request, first) =
+            (Request { asked_at: now, ..Request::default() }, self.owner.parts.front()?);
         // Only where room is short does `lacks_room` look a sample up.
         if !cache.plan().has_room_to_spare(reserved_bytes + most_bytes)
             && !first.lacks_room(cache, reserved_bytes)
@@ -195,6 +198,7 @@ impl Visit {
     /// Takes a message from the owner, which gets `number` if it is an answer. After an error the visit must end.
     pub fn receive(
         &mut self,
+        now: Time,
         opened: Opened,
         number: AnswerNumber,
         cache: &SampleCache,
@@ -202,12 +206,17 @@ impl Visit {
         match opened.content? {
             Content::Word(FromPeer::Welcome { needs_receipts, is_slow }) if self.phase == Phase::Greeting => {
                 (self.phase, self.is_known_slow) = (Phase::Welcomed { needs_receipts }, is_slow);
+                let took_s = now.saturating_sub(self.began_at).as_secs_f64();
+                tracing::debug!(owner = self.owner.name, took_s, "a peer greeted");
                 Ok(Heard::Welcome)
             }
             Content::Word(FromPeer::Busy) if self.phase == Phase::Greeting => Ok(Heard::Busy),
             Content::Word(FromPeer::AtItsCap) => Ok(Heard::AtItsCap),
             Content::Samples(offers, blocks) => {
                 let request = self.requests.pop_front().ok_or(Malformed("answer"))?;
+                let (took_s, bytes) =
+                    (now.saturating_sub(request.asked_at).as_secs_f64(), opened.message_bytes);
+                tracing::debug!(owner = self.owner.name, took_s, bytes, "a peer answered");
                 let answer = self.take_blocks(request, offers, blocks, number, cache);
                 Ok(Heard::Answer(Answer { message_bytes: opened.message_bytes, ..answer }))
             }
@@ -224,7 +233,7 @@ impl Visit {
         number: AnswerNumber,
         cache: &SampleCache,
     ) -> Answer {
-        let Request { mut parts, bytes: asked_bytes, room_bytes } = request;
+        let Request { mut parts, bytes: asked_bytes, room_bytes, .. } = request;
         cache.store().landing().forget(parts.iter().map(|part| part.sample.into()));
         parts.sort_unstable_by_key(|part| part.sample);
         let (mut has_come, mut block_bytes) = (vec![false; parts.len()], 0);
