@@ -45,7 +45,7 @@ def measure(args: Namespace) -> dict[str, dict[str, float]]:
     if args.me not in hosts:
         return {}
     others = hosts[hosts.index(args.me) + 1 :] + hosts[: hosts.index(args.me)] or hosts
-    feeders = sorted(set(args.relays or args.senders))
+    feeders = sorted(set(args.relays or args.senders) - {args.me}) or [args.me]
     first = hosts.index(args.me) * CONNECTIONS
     spread = [others[it * len(others) // CONNECTIONS] for it in range(CONNECTIONS)]
     fed_by = [feeders[(first + it) % len(feeders)] for it in range(CONNECTIONS)]
