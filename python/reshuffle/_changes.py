@@ -4,6 +4,7 @@ On machines that are all new, with neither etcd nor `--manifest`, the same flags
 and none of its `corpus add` and `drop`. So a state names its job as "ID+STAMP". The worker makes the stamp:
 crates/plan/src/grid/stamp.rs has its form. In a state of 0.3.0 it is the number of changed samples.
 A fourth part, if there is one, lists the dropped samples as DIGEST:CODE for each drop.
+Under `--mix` the job's `Schedule` follows, after a "|".
 """
 
 import zlib
@@ -15,6 +16,7 @@ from itertools import islice, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from reshuffle._mixes import Schedule
 from reshuffle._slice import Slice
 from reshuffle.errors import StateMismatch
 
@@ -46,6 +48,7 @@ class Changes(NamedTuple):
 
     @classmethod
     def parse(cls, stamp: str) -> "Changes":
+        stamp = without_mixes(stamp)
         try:
             if ";" not in stamp:
                 return cls(int(stamp or 0))
@@ -64,6 +67,11 @@ class Changes(NamedTuple):
 class ChangeWatch:
     """Gives one dataset's states their stamp, and holds its slices to the stamp of a loaded state."""
 
+    schedule = Schedule()
+    """The launch's mixes, as last heard."""
+    # The mixes that the next slice must go on from, and how many epochs have been begun under them.
+    _followed, _begun = Schedule(), 0
+
     def __init__(self) -> None:
         self.loaded = ""
         """The stamp of the state that was loaded last."""
@@ -72,13 +80,19 @@ class ChangeWatch:
         # The stamp's fourth part, and the stamp that can do without it.
         self._listed = self._settled = ""
 
-    def expect(self, stamp: str) -> None:
-        """Every slice is refused from now on, until one is of a job that has these changes."""
+    def expect(self, stamp: str, begun: int) -> None:
+        """Every slice is refused from now on, until one is of a job that has these changes and mixes.
+
+        Args:
+            begun: How many epochs the state has begun.
+        """
         Changes.parse(stamp)
-        self.loaded = self._unchecked = stamp
+        self._followed, self._begun = mixes_in(stamp), begun
+        self.loaded = self._unchecked = without_mixes(stamp)
 
     def check(self, part: Slice) -> None:
-        native = part._native
+        native, schedule = part._native, Schedule.of_slice(part)
+        self._followed.check_launch(schedule, self._begun)  # the job may have been launched again meanwhile
         saved, own = Changes.parse(self._unchecked), Changes.parse(native.stamp)
         may_have_drops = saved.dropped < own.dropped and native.has_dropped_all(list(saved.witnesses))
         has_drops = _make_up(native.drops, saved) or (
@@ -98,11 +112,12 @@ class ChangeWatch:
                 "of its earlier machines. Or repeat each `reshuffle corpus add` and `drop`, in their order, "
                 "before training begins; after an addition, resume from a state that was saved between epochs"
             )
-        self._unchecked = ""
+        self._unchecked, self._followed, self._begun = "", schedule, max(self._begun, part.epoch + 1)
         self.note(part)
 
     def note(self, part: Slice) -> None:
         self._of_slice, self._lease_file = part._native.stamp, part._native.lease_file
+        self.schedule = Schedule.of_slice(part)
 
     def list_drops(self, part: Slice, first: ListedDrops) -> None:
         """A count may depend on only some of the drops, which a job that repeats all as one cannot tell."""
@@ -115,6 +130,9 @@ class ChangeWatch:
         self._settled = native.stamp if is_settled and len(self._listed) > MOST_LISTED_BYTES else ""
 
     def stamp(self) -> str:
+        return f"{self._changes()}|{self.schedule}" if self.schedule.mixes else self._changes()
+
+    def _changes(self) -> str:
         """It never waits. The corpus may have changed since the slice came, which the lease file tells."""
         if self._unchecked or not self._lease_file:
             return self._unchecked
@@ -129,8 +147,16 @@ class ChangeWatch:
         return f"{self._of_slice};{self._listed}" if is_listed else self._of_slice
 
 
+def mixes_in(stamp: str) -> Schedule:
+    return Schedule.parse(stamp.partition("|")[2])
+
+
+def without_mixes(stamp: str) -> str:
+    return stamp.partition("|")[0]
+
+
 def listed_in(stamp: str) -> ListedDrops:
-    drops = (it.split(":") for part in stamp.split(";")[3:] for it in part.split(","))
+    drops = (it.split(":") for part in without_mixes(stamp).split(";")[3:] for it in part.split(","))
     return [(int(digest), code) for digest, code in drops]
 
 

@@ -41,6 +41,10 @@ class Position:
         """The epoch of the batch that follows."""
         return self.epoch + self.is_over
 
+    @property
+    def epochs_begun(self) -> int:
+        return self.epoch + (self.is_over or self.is_mid_epoch)
+
     def at_sample(self, count: int) -> "Position":
         """The place after so many of the rank's samples, in the slice that this mid-epoch place is in."""
         state = self.dataset_state | {"start": count, "trained": count}
@@ -113,7 +117,12 @@ class Saved:
     ranks_per_worker: list[int] | None = None
     """With a batch sampler, those among which these positions divide each global batch."""
     stamp: str = field(default="", compare=False)
-    """The changes of the corpus. See `_changes`."""
+    """The changes of the corpus, and the job's mixes. See `_changes`."""
+
+    @property
+    def epochs_begun(self) -> int:
+        """By the commits of any rank that it knows."""
+        return max(it.epochs_begun for it in (self.position, *self.by_rank().values()))
 
     @property
     def may_name_no_real_epoch(self) -> bool:

@@ -105,6 +105,9 @@ class Slots:
             self._name(self._unnamed or [state]) if is_loader_state(state) else state.get("reshuffle", {})
         )
         if states.keys() != self.loaders.keys():
+            if len(states) == len(self.loaders) == 1:  # another first mix is another job, and so another name
+                (loader,), (saved,) = self.loaders.values(), map(Saved.parse, states.values())
+                loader.dataset._check_mixes(saved.stamp, saved.epochs_begun)
             raise StateMismatch(
                 f"the checkpoint has the loaders {sorted(states)}, but {sorted(self.loaders)} are prepared. "
                 "Prepare the same ones before load_state(). A loader's name is its job, unless you give one"

@@ -28,9 +28,10 @@ from reshuffle import (
     StateMismatch,
     Worker,
 )
-from reshuffle._changes import ChangeWatch
+from reshuffle._changes import ChangeWatch, mixes_in
 from reshuffle._checkpoint import MAX_COUNT, at_step
 from reshuffle._corpus_flags import Corpus
+from reshuffle._mixes import Schedule
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _mending, _state, _survivors
 from reshuffle.torch._bad_samples import BadSamples, OnError, Seat
@@ -207,6 +208,7 @@ class Dataset(WorkerDataset[T]):
         steps, beyond = divmod(operator.index(global_batch), readers)
         if steps < 1 or beyond:
             raise ValueError(f"global_batch must be a multiple of the {readers} readers, not {global_batch}")
+        self._schedule().check_global_batch(global_batch)
         batches, cursor = GlobalBatches(steps, self._tail), self._cursor.get()
         if cursor.start and not self._batches:
             raise Error("this epoch was resumed at a count of samples; call batch_sampler() before that")
@@ -261,6 +263,7 @@ class Dataset(WorkerDataset[T]):
         self._checks.check_length()
         self._measured_at = self._generation
         if not self._cursor.get().has_epoch and self._tail != "uneven" and not self._batches:
+            self._schedule().check_batch_size(self._tail)
             return self._whole_length()
         return len(self._view().remaining)
 
@@ -443,10 +446,12 @@ class Dataset(WorkerDataset[T]):
     def _load(self, state: dict[str, Any]) -> None:
         self._check_group()
         self._part_from_other_ranks()
+        stamp, begun = state.get("stamp", ""), _state.epochs_begun(state)
+        self._check_mixes(stamp, begun)
         self._loaded_state, self._last_read = state, None
         if state and self._cursor.get().has_epoch and self._cursor.get().epoch == state["epoch"]:
             _state.check_job(state, self.part.job)
-        self._expect(state.get("stamp", ""))
+        self._expect(stamp, begun)
         if not self._cursor.get().has_epoch:
             self._asked_epoch = self._checks.told_epoch = state.get("resume_at", state.get("epoch"))
             return
@@ -461,9 +466,19 @@ class Dataset(WorkerDataset[T]):
         else:
             self._resume(part, state, is_same_slice=True)
 
-    def _expect(self, stamp: str) -> None:
+    def _schedule(self) -> Schedule:
+        """The launch's mixes. States name them from now on, also before any epoch."""
+        self._changes.schedule = Schedule.of_job(self._await_job())
+        return self._changes.schedule
+
+    def _check_mixes(self, stamp: str, begun: int) -> None:
+        """Raises if a state that has begun so many epochs cannot go on under this launch's mixes."""
+        if (saved := mixes_in(stamp)).mixes:
+            saved.check_launch(self._schedule(), begun)
+
+    def _expect(self, stamp: str, begun: int) -> None:
         """Holds the job to the changes that a loaded state names: at once, if a slice is in hand."""
-        self._changes.expect(stamp)
+        self._changes.expect(stamp, begun)
         if stamp and (cursor := self._cursor.get()).has_epoch:
             with suppress(SliceExpired):
                 try:
@@ -677,6 +692,9 @@ class Dataset(WorkerDataset[T]):
         # Check this before whether there is an epoch, since a framework that divides may not have set one.
         fetch, cursor = self._checks.checked_fetch(indices), self._cursor.get()
         view, pins = self._view(cursor), self._pins_buffers(fetch, indices)
+        if fetch and self._checks.is_on and not self._batches and (schedule := self._changes.schedule).mixes:
+            ranks = self._ranks.total(len(view.part.members))
+            schedule.check_batch_size(self._tail, fetch.loader.batch_size, ranks)
         indices, positions = view.locate(indices)
         self._last_read, length = cursor.place, len(view.remaining)
         self._checks.add_read(fetch, indices, cursor, length)

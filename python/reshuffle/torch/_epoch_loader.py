@@ -20,7 +20,7 @@ from reshuffle._position import Position, Saved, Span
 from reshuffle.torch import _apart, _state
 from reshuffle.torch._checks.advice import EPOCH_LOADER, epoch_repeated
 from reshuffle.torch._checks.length import LengthCheck
-from reshuffle.torch._checks.lightning import check_resume
+from reshuffle.torch._checks.lightning import check_resume, states_of_trainer
 from reshuffle.torch._checks.stack import fetching_trainer
 from reshuffle.torch._dataset import last_leases
 from reshuffle.torch._failures import Batches, Failure
@@ -161,6 +161,8 @@ class EpochLoader:
         """
         self.dataset._check_group()
         saved = Saved.parse(state)
+        if not saved.untold:
+            self.dataset._check_mixes(saved.stamp, saved.epochs_begun)
         _state.check_job(saved.position.dataset_state, self._job)
         if saved.may_name_no_real_epoch and not self._course.is_led:
             owed = saved.position.epoch
@@ -176,8 +178,9 @@ class EpochLoader:
             saved = saved.told(operator.index(untrained))
         elif saved.ranks:
             saved = _apart.settled(saved, self.dataset, self._rank, were_level=untrained == 0)
+        self.dataset._check_mixes(saved.stamp, saved.epochs_begun)  # which `untrained` or other ranks may move
         self._reader.is_regrouped(saved.position_of(self._rank), is_own=saved.ranks is not None)
-        self.dataset._expect(saved.stamp)
+        self.dataset._expect(saved.stamp, saved.epochs_begun)
         self.dataset._take_asked_epoch()
         self.dataset._loader_resumes = saved
         self._load(saved)
@@ -373,9 +376,12 @@ class EpochLoader:
         length = self._pass_length(current)
         goes_by_length = self._is_checked and reading is not self._hinted
         if self._has_readers and not course.is_led and (trainer := fetching_trainer()) and trainer.training:
+            self.dataset._changes.schedule.check_max_steps(trainer.max_steps, "Lightning's Trainer")
             pass_on_length(trainer)
         if self._is_checked:
             check_resume(course, length, self._reader.epoch_batches, is_named=self._has_been_named)
+            for unloaded in states_of_trainer(self._job):
+                self.dataset._check_mixes(unloaded.stamp, unloaded.epochs_begun)
         if goes_by_length and (current.is_named or not reading.is_marked):
             self._lengths.check_start(length)
         epochs = _epochs_of(course, current)

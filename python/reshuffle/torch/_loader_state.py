@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 from torch.utils.data import IterableDataset
 
 from reshuffle._as_saved import require_as_saved
+from reshuffle._mixes import Schedule
 from reshuffle.errors import StateMismatch
 from reshuffle.torch._checks.advice import OPT_OUT
 from reshuffle.torch._checks.stack import dataset_of, parts_of
@@ -31,13 +32,16 @@ class CountNote(NamedTuple):
     """On each machine."""
     drops: int
     """The digest of those that have moved other samples."""
+    mixes: str = ""
+    """The job's `Schedule`."""
 
     def check(self, iterator: Any) -> None:
         """Raises if the iterator was resumed from a count of other samples of this epoch."""
         self._compare(_notes_of(iterator), dataset_of(iterator))
 
     def _compare(self, notes: Mapping[str, list[Any]], wrapper: object) -> None:
-        epoch, ranks, drops = notes.get(self.job, self[1:])
+        _, epoch, ranks, drops, mixes = CountNote(self.job, *notes.get(self.job, self[1:]))
+        Schedule.parse(mixes).check_launch(Schedule.parse(self.mixes), epoch + 1)
         if epoch != self.epoch or (ranks, drops) == (self.ranks, self.drops):
             return
         change, other_way = "with other samples dropped", ""
@@ -51,7 +55,7 @@ class CountNote(NamedTuple):
 
     def note_in(self, iterator: Any) -> None:
         if _can_have_notes(iterator):
-            notes = _notes_of(iterator) | {self.job: list(self[1:])}
+            notes = _notes_of(iterator) | {self.job: list(self[1:] if self.mixes else self[1:-1])}
             setattr(iterator, NOTE, json.dumps(notes, sort_keys=True))
             # Weakly, or a cycle would keep the loader's processes alive.
             iterator.state_dict = partial(_state_with_note, weakref.ref(iterator))

@@ -110,6 +110,11 @@ def has_begun(state: State) -> bool:
     return bool(has_count or state["checkpoint"] or (layout and layout.legs))
 
 
+def epochs_begun(state: State) -> int:
+    """How many epochs some rank may have trained on, or has left behind."""
+    return int(state["epoch"]) + has_begun(state) if state else 0
+
+
 def start_of(state: State, rank: str) -> int:
     """The index at which a rank resumes, perhaps beyond the end."""
     if not is_by_rank(state):
@@ -211,7 +216,7 @@ def check_job(state: State, job: str) -> None:
     if state.get("job", job) != job:
         other_way = (
             "start the job with the corpus, --seed, --scheme and --spare that it had (and any --readers, "
-            "--order-seed and --epoch-offset), "
+            "--order-seed, --epoch-offset, --epoch-samples and first --mix), "
             "and with its --manifest if files have been added or an earlier version began it"
         )
         raise _mismatch(state, "job", job, other_way)

@@ -94,14 +94,18 @@ def _tell_datasets(loader: DataLoader[Any], state: Mapping[str, Any]) -> None:
     """Gives each dataset what cannot wait for the loader: its job's changes, and its epoch's layout."""
     states = list(filter(None, map(_state.loaded, states_in(parts(state)[0]))))
     is_in_a_pass = not state["_iterator_finished"] and isinstance(loader.sampler, Sized)
-    for dataset in (it for it in parts_of(loader.dataset) if isinstance(it, Dataset)):
+    datasets = [it for it in parts_of(loader.dataset) if isinstance(it, Dataset)]
+    if len(datasets) == len(states) == 1:  # under another first mix, the jobs' ids would not pair them
+        datasets[0]._check_mixes(states[0]["stamp"], _state.epochs_begun(states[0]))
+    for dataset in datasets:
         job = dataset._await_job()
         for own in (it for it in states if job.readers and it["job"] == job.id):
             if is_in_a_pass:
                 is_bare = dataset is loader.dataset and type(dataset).__getitem__ is Dataset.__getitem__
                 dataset._load(own | {"may_shorten_batches": is_bare and loader.batch_sampler is not None})
             else:
-                dataset._expect(own["stamp"])
+                dataset._check_mixes(own["stamp"], _state.epochs_begun(own))
+                dataset._expect(own["stamp"], _state.epochs_begun(own))
 
 
 def _first_iterator(loader: Any, state: Mapping[str, Any]) -> Any:

@@ -13,6 +13,7 @@ from reshuffle import Slice, StateMismatch
 from reshuffle._changes import order_of
 from reshuffle._checkpoint import MAX_COUNT
 from reshuffle._iterators import Guarded
+from reshuffle._mixes import Schedule
 from reshuffle.torch import _state
 from reshuffle.torch._by_steps import (
     NO_SAMPLE,
@@ -70,6 +71,7 @@ class View:
     def remaining(self) -> range:
         """The indices that are left to read. It checks only now, since a batch sampler may be made late."""
         if (table := self.part._table) and not self.batches:
+            Schedule.of_slice(self.part).check_batch_size(self.tail)
             self.ranks.check_divide(self.tail, table.job_readers, len(self.part.members))
         return range(self.start, len(self.positions))
 
@@ -101,7 +103,8 @@ class View:
             return CountNote(part.job, part.epoch, dict(by_worker), 0)
         moves = self._kind == "uneven" or self.layout.filled_steps
         drops = by_digests(self.layout, part).drops if moves else 0
-        return CountNote(part.job, part.epoch, [] if self.batches else sorted(by_worker.values()), drops)
+        counts = [] if self.batches else sorted(by_worker.values())
+        return CountNote(part.job, part.epoch, counts, drops, str(Schedule.of_slice(part)))
 
     @cached_property
     def origin(self) -> int:

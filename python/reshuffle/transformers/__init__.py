@@ -390,6 +390,7 @@ class Trainer(transformers.Trainer):
         owner = getattr(getattr(dataloader, "state_dict", None), "__self__", None)
         loader = owner if isinstance(owner, EpochLoader) else self._latest_loader
         if loader is not None:
+            loader.dataset._changes.schedule.check_max_steps(args.max_steps or -1, "TrainingArguments")
             self._steps = Steps(loader, dataloader, lambda: self.current_gradient_accumulation_steps)
         if self._resumed is None:
             return values

@@ -120,6 +120,12 @@ class State:
         positions = self.positions.values()
         return range(min(it.first_epoch for it in positions), max(it.epoch for it in positions) + 1)
 
+    @property
+    def epochs_begun(self) -> int:
+        """By the commits of any rank that it knows. What lay in a stage counts, since it has shaped batches."""
+        drawn = (it.epoch + bool(it.index) for it in self.positions.values())
+        return max([*drawn, *(epoch + 1 for epoch, it in self.rests.items() if it != Rest())])
+
     def as_dict(self, stamp: str) -> dict[str, Any]:
         """It is one text, since torch.distributed.checkpoint may take each field from another rank."""
         return {

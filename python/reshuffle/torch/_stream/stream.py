@@ -51,6 +51,7 @@ class Stream:
         num_workers: How many processes run the dataset's transform. The batches do not depend on it.
         laggards: What happens to a rank that falls a whole epoch behind. "raise" raises `FellBehind`.
             "skip" leaves out the rest of its epoch; every rank must then take equally many batches.
+            The default is "raise", but under `--mix` you must choose.
         spill_dir: Where a rank keeps the rest of its epoch once another has begun the next. By default that
             is in memory, of which a machine's ranks use at most a quarter.
     """
@@ -66,7 +67,7 @@ class Stream:
         num_workers: int = 0,
         # Lets ranks whose rates differ for good train on. Off, since the slow ones then lose samples. Turn it
         # on if machines have unequal ranks or batches. See journal/ranks-in-neighbouring-epochs.md.
-        laggards: Literal["raise", "skip"] = "raise",
+        laggards: Literal["raise", "skip"] | None = None,
         # Holds rests that are too large for memory. Off, since it takes disk beyond the worker's `--disk`.
         # Turn it on if a rank raises for want of room. See journal/ranks-in-neighbouring-epochs.md.
         spill_dir: str | os.PathLike[str] | None = None,
@@ -77,6 +78,12 @@ class Stream:
         self._spill_dir = None if spill_dir is None else os.path.abspath(spill_dir)
         dataset._learn_ranks(None)
         self._job, self._worker = dataset._await_job(), dataset._await(Worker.name)
+        if dataset._schedule().mixes and laggards is None:
+            raise ValueError(
+                "under --mix, epochs are short and cannot be lengthened later, so say what happens to a rank "
+                'that falls a whole one behind: Stream(..., laggards="skip") lets it leave samples out, and '
+                'suits packing; laggards="raise" stops training with FellBehind. See docs/mixes.md'
+            )
         self._rank = rank_name(self._worker, dataset._ranks.local_rank)
         self._group = Group(dataset._group, self._worker, dataset._ranks)
         self._ledger, self._stand_ins = Ledger(Position(), is_told=False), StandIns()
@@ -177,8 +184,9 @@ class Stream:
         self._group.check()
         saved, stamp = State.parse(state)
         self._job = self.dataset._await_job()
+        self.dataset._check_mixes(stamp, saved.epochs_begun)
         check_job({"job": saved.job}, self._job.id)
-        self.dataset._changes.expect(stamp)
+        self.dataset._changes.expect(stamp, saved.epochs_begun)
         if saved.uncommitted and untrained != 0:
             raise PositionUnknown(
                 f"{saved.uncommitted} batches were handed out before this state was saved, and nothing said "
@@ -240,7 +248,8 @@ class Stream:
             return self._epochs
         dataset, board, members = self.dataset, self._group.new_board(), list(dict(self._layout()))
         if board and self._skips:
-            share_samples = self._job.corpus_samples // self._group.size
+            epoch_samples = dataset._changes.schedule.epoch_samples or self._job.corpus_samples
+            share_samples = epoch_samples // self._group.size
             self._meetings = Meetings(board, share_samples, dataset._timeout, self._stand_ins)
         is_named = dataset._elastic and bool(self._group.size or members == [self._worker])
         start = Start(
@@ -307,7 +316,7 @@ def _overtaken() -> Error:
 
 
 def _check_arguments(
-    dataset: object, stages: Iterable[object], num_workers: int, laggards: str, spill_dir: Any
+    dataset: object, stages: Iterable[object], num_workers: int, laggards: str | None, spill_dir: Any
 ) -> None:
     if not isinstance(dataset, Dataset) or type(dataset).__getitem__ is not Dataset.__getitem__:
         raise TypeError(
@@ -318,7 +327,7 @@ def _check_arguments(
         raise TypeError("each argument after the dataset must be a stage, such as reshuffle.pack(2048, 8)")
     if operator.index(num_workers) < 0:
         raise ValueError(f"num_workers cannot be {num_workers}")
-    if laggards not in ("raise", "skip"):
+    if laggards not in ("raise", "skip", None):
         raise ValueError(f'laggards is "raise" or "skip", not {laggards!r}')
     if spill_dir is not None and not (os.path.isdir(spill_dir) and os.access(spill_dir, os.W_OK)):
         raise ValueError(f"spill_dir must be a folder that this process may write to, and {spill_dir} is not")
