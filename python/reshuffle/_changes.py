@@ -91,8 +91,7 @@ class ChangeWatch:
         self.loaded = self._unchecked = without_mixes(stamp)
 
     def check(self, part: Slice) -> None:
-        native, schedule = part._native, Schedule.of_slice(part)
-        self._followed.check_launch(schedule, self._begun)  # the job may have been launched again meanwhile
+        native = part._native
         saved, own = Changes.parse(self._unchecked), Changes.parse(native.stamp)
         may_have_drops = saved.dropped < own.dropped and native.has_dropped_all(list(saved.witnesses))
         has_drops = _make_up(native.drops, saved) or (
@@ -112,8 +111,13 @@ class ChangeWatch:
                 "of its earlier machines. Or repeat each `reshuffle corpus add` and `drop`, in their order, "
                 "before training begins; after an addition, resume from a state that was saved between epochs"
             )
-        self._unchecked, self._followed, self._begun = "", schedule, max(self._begun, part.epoch + 1)
+        self._unchecked = ""
         self.note(part)
+
+    def follow_mixes(self, part: Slice) -> None:
+        """For each slice that is put to use, since a trainer may outlive the launch that it began in."""
+        self._followed.check_launch(schedule := Schedule.of_slice(part), self._begun)
+        self._followed, self._begun = schedule, max(self._begun, part.epoch + 1)
 
     def note(self, part: Slice) -> None:
         self._of_slice, self._lease_file = part._native.stamp, part._native.lease_file

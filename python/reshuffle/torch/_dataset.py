@@ -580,6 +580,7 @@ class Dataset(WorkerDataset[T]):
             progress=ranks.local_rank == 0,
             on_wait=MembershipWatch(worker, ranks, is_named=members is not None, then=on_wait),
         )
+        self._changes.follow_mixes(part)
         self._changes.check(part)
         ranks.check_membership(epoch, part.members)
         return part
@@ -645,6 +646,7 @@ class Dataset(WorkerDataset[T]):
         part, start = view.part, view.start
         if len(view.positions) and not (len(part) or part._table):
             raise Error('the corpus has fewer samples than the job has workers; use tail="uneven"')
+        self._changes.follow_mixes(part)
         self._last_view, self._viewed_at, self._read_ahead = view, self._generation + 1, None
         self._layout.set(json.dumps(view.kept_layout).encode())
         self._changes.list_drops(part, view.layout.listed)
