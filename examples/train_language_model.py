@@ -1,7 +1,7 @@
 """A tiny language model under DDP, on packed documents. Kill it and run it again: it resumes exactly.
 
-The job mixes three weighted sources, which this program need not know.
-docs/packing.md has the commands. The lines that reshuffle needs are marked.
+The job mixes three sources, in shares that a relaunch may change, which this program need not know.
+docs/mixes.md has the commands. The lines that reshuffle needs are marked.
 """
 
 import argparse
@@ -45,7 +45,8 @@ def train(options: argparse.Namespace) -> None:
     model = Model()
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
     dataset = reshuffle.torch.Dataset(tail="uneven", transform=tokenize)  # reshuffle
-    stream = reshuffle.torch.Stream(dataset, reshuffle.pack(LENGTH + 1, BATCH), num_workers=1)  # reshuffle
+    packing = reshuffle.pack(LENGTH + 1, BATCH)  # reshuffle
+    stream = reshuffle.torch.Stream(dataset, packing, num_workers=1, laggards="skip")  # reshuffle
     parts, step = {"model": model, "optimizer": optimizer, "data": stream}, 0
     if options.checkpoint.exists():
         saved = torch.load(options.checkpoint)
@@ -64,6 +65,8 @@ def train(options: argparse.Namespace) -> None:
         optimizer.step()
         stream.commit(mark)  # reshuffle
         step += 1
+        if step == options.look_at:
+            Path(f"step-{step}-rank-{dist.get_rank()}.keys").write_text("\n".join(mark.keys))  # reshuffle
         time.sleep(options.step_s)
         if step % SAVE_EVERY_STEPS == 0 or step == options.steps:
             stream.gather()  # reshuffle
@@ -81,6 +84,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--checkpoint", type=Path, required=True, help="a file that all machines can read")
     parser.add_argument("--steps", type=int, default=300)
+    parser.add_argument("--look-at", type=int, help="writes the keys of this step's documents to files")
     parser.add_argument("--step-s", type=float, default=0, help="slows each step, to leave time for a kill")
     options = parser.parse_args()
     dist.init_process_group("gloo")

@@ -1,0 +1,287 @@
+"""Under `--mix`, which states load, and which programs are refused. tests/test_mixed_lives.py has many ranks."""
+
+import re
+from functools import partial
+from itertools import islice
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch.utils.data import ConcatDataset, DataLoader
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+import reshuffle
+from cluster import PATIENCE_S, Cluster, run_group
+from reshuffle import StateMismatch
+from reshuffle._mixes import Mix, Schedule
+from reshuffle.torch import Dataset, EpochLoader, Stream, load_loader_state
+
+FIRST, LATE = "web=3,math=1", "web=1,math=3"
+SAVED_FLAGS = f"`--epoch-samples 32 --mix {FIRST}`"
+
+
+@pytest.fixture
+def sources(folder):
+    for name, count in {"web": 200, "math": 40}.items():
+        (folder / name).mkdir()
+        for number in range(count):
+            (folder / name / str(number)).write_text(f"{name} {number}")
+    return {name: folder / name for name in ("web", "math")}
+
+
+def flags_of(*mixes):
+    return ["--readers=4", "--epoch-samples=32", *(f"--mix={it}" for it in mixes)]
+
+
+@pytest.fixture
+def launch(sources):
+    """`launch(*mixes)` gives a dataset of a new job, whose epochs have four batches of 8 keys."""
+    return lambda *mixes, tail="pad": Dataset(
+        corpus=sources, flags=flags_of(*mixes), tail=tail, transform=lambda key, _: key, timeout=PATIENCE_S
+    )
+
+
+class ByDataset:
+    def __init__(self, dataset):
+        self.dataset, self.loader, self.epoch = dataset, DataLoader(dataset, 8), 0
+
+    def batches(self):
+        while True:
+            self.dataset.set_epoch(self.epoch)
+            for self.count, batch in enumerate(self.loader, 1):
+                yield list(batch)
+            self.epoch += 1
+
+    def state_dict(self):
+        return self.dataset.state_dict(batches=self.count)
+
+    def load_state_dict(self, state):
+        self.dataset.load_state_dict(state)
+        self.epoch = state["resume_at"]
+
+
+class ByStatefulLoader(ByDataset):
+    def __init__(self, dataset):
+        self.dataset, self.loader, self.epoch = dataset, StatefulDataLoader(dataset, 8), 0
+
+    def state_dict(self):
+        return self.epoch, self.loader.state_dict()
+
+    def load_state_dict(self, state):
+        self.epoch = state[0]
+        load_loader_state(self.loader, state[1])
+
+
+class ByEpochLoader:
+    def __init__(self, dataset, *, has_sampler=False):
+        batches = {"batch_sampler": dataset.batch_sampler(8)} if has_sampler else {"batch_size": 8}
+        self.loader = EpochLoader(DataLoader(dataset, **batches))
+        self.state_dict, self.load_state_dict = self.loader.state_dict, self.loader.load_state_dict
+
+    def batches(self):
+        while True:
+            self.loader.set_epoch(self.loader.next_epoch)
+            for number, batch in enumerate(self.loader, 1):
+                self.loader.commit(number)
+                yield list(batch)
+
+
+class ByStream:
+    def __init__(self, dataset):
+        self.stream = Stream(dataset, reshuffle.group(lambda _: 0, 8, buffer=8), laggards="raise")
+        self.state_dict, self.load_state_dict = self.stream.state_dict, self.stream.load_state_dict
+
+    def batches(self):
+        for batch, mark in self.stream.marked():
+            self.stream.commit(mark)
+            yield batch
+
+
+WAYS = [ByDataset, ByStatefulLoader, ByEpochLoader, partial(ByEpochLoader, has_sampler=True), ByStream]
+
+
+def refused(text, free):
+    return pytest.raises(StateMismatch, match=f"{re.escape(text)}.* at @{free}ep")
+
+
+@pytest.mark.parametrize("way", WAYS, ids=["dataset", "stateful", "loader", "sampler", "stream"])
+def test_a_state_loads_if_the_rows_agree_in_every_epoch_that_it_has_begun(launch, way):
+    first, before, states = way(launch(FIRST)), [], []
+    for batch in islice(first.batches(), 9):
+        before.append(batch)
+        states.append(first.state_dict())
+    unbroken = list(islice(way(launch(FIRST, f"{LATE}@2ep")).batches(), 12))
+    assert unbroken[:8] == before[:8]
+    assert sum(key.startswith("math/") for batch in unbroken[8:] for key in batch) == 24
+
+    for trained in 5, 8:  # within epoch 1, and at its end
+        annealed = way(launch(f"{LATE}@2ep", "math=25,web=75"))
+        annealed.load_state_dict(states[trained - 1])
+        assert list(islice(annealed.batches(), 12 - trained)) == unbroken[trained:]
+    with refused(SAVED_FLAGS, 3):
+        annealed.load_state_dict(states[8])
+    with refused(SAVED_FLAGS, 2):
+        way(launch(FIRST, f"{LATE}@1ep")).load_state_dict(states[7])
+    with refused(SAVED_FLAGS, 1):
+        way(launch(LATE)).load_state_dict(states[0])
+
+
+def schedule(*mixes):
+    """Each is like "3@5", for that many of four rows from epoch 5 on."""
+    parsed = [(int(it.partition("@")[2] or 0), int(it[0])) for it in mixes]
+    return Schedule(16, tuple(Mix(at, f"a={it},b={4 - it}" + f"@{at}ep" * (at > 0), {"a": it}) for at, it in parsed))
+
+
+@pytest.mark.parametrize(
+    ("saved", "line", "problem"),
+    [
+        ("3 1@5", "3 2@5", None),
+        ("3 1@5", "3 1@3", None),
+        ("3 1@5", "3 3@5", None),
+        ("3 1@5", "3 3@5 1@7", None),
+        ("3 3@5", "3 2@4", None),
+        ("3 3@1", "3", None),
+        ("3 1@5", "3", "planned for epoch 5 (to cancel that, add `--mix a=3,b=1@5ep`)"),
+        ("3 1@5", "3 1@7", "planned for epoch 5"),
+        ("3 1@5", "3 2@4", "add `--mix a=2,b=2@5ep`"),
+        ("3 1@1", "3", "would change epoch 1"),
+        ("3", "3 1@1 3@2", "would change epoch 1"),
+        ("3 1@1 2@2", "3 2@1 1@2", "would change epoch 1"),
+    ],
+)
+def test_later_mixes_may_change_but_none_may_be_forgotten(saved, line, problem):
+    check = partial(Schedule.parse(str(schedule(*saved.split()))).check_launch, schedule(*line.split()), 3)
+    if problem:
+        with refused(problem, 3):
+            check()
+    else:
+        check()
+
+
+def test_batches_that_were_only_read_begin_no_epoch(launch):
+    loader = EpochLoader(DataLoader(launch(FIRST), 8))
+    for number, _ in enumerate(loader, 1):
+        loader.commit(number)
+    loader.set_epoch(1)
+    assert len(list(islice(loader, 3))) == 3
+    stream = Stream(launch(FIRST), laggards="raise")
+    stream.commit(list(islice(stream.marked(), 40))[31][1])
+
+    annealed = EpochLoader(DataLoader(launch(FIRST, f"{LATE}@1ep"), 32))
+    annealed.load_state_dict(loader.state_dict())
+    annealed.set_epoch(1)
+    (batch,) = annealed
+    assert sum(key.startswith("math/") for key in batch) == 24
+    resumed = Stream(annealed.dataset, laggards="raise")
+    resumed.load_state_dict(stream.state_dict())
+    assert list(islice(resumed, 32)) == list(batch)
+
+
+def test_a_state_names_the_launchs_mixes_before_it_has_read_anything(launch):
+    loader = EpochLoader(DataLoader(launch(FIRST), 8))
+    loader.set_epoch(4)
+    planned = EpochLoader(DataLoader(launch(FIRST, f"{LATE}@4ep"), 8))
+    planned.load_state_dict(loader.state_dict())
+    with refused("planned for epoch 4", 4):
+        loader.load_state_dict(planned.state_dict())
+
+
+def test_a_count_behind_a_wrapper_and_a_finished_pass_are_held_to_their_mixes(launch):
+    def loaders(*mixes):
+        (dataset := launch(*mixes)).set_epoch(1)
+        return StatefulDataLoader(ConcatDataset([dataset]), 8), StatefulDataLoader(dataset, 8)
+
+    wrapped, bare = loaders(FIRST)
+    next(iter(wrapped))
+    within = wrapped.state_dict()
+    assert len(list(bare)) == 4
+    wrapped, other = loaders(FIRST, f"{LATE}@1ep")
+    wrapped.load_state_dict(within)
+    with refused(SAVED_FLAGS, 2):
+        iter(wrapped)
+    with refused(SAVED_FLAGS, 2):
+        load_loader_state(other, bare.state_dict())
+
+
+def save_apart(folder, rank, socket):
+    """Rank 1 has begun epoch 1, and rank 0 has not."""
+    stream = Stream(Dataset(socket, tail="uneven", timeout=PATIENCE_S), laggards="raise")
+    stream.commit(list(islice(stream.marked(), 15 + 2 * rank))[-1][1])
+    own = stream.state_dict()
+    stream.gather()
+    torch.save([own, stream.state_dict()], folder / f"state-{rank}")
+    dist.barrier()
+    stream.close()
+
+
+def test_one_ranks_commit_begins_an_epoch_for_all(up, sources, tmp_path):
+    def start(*mixes):
+        cluster = up(1, *(it for name, at in sources.items() for it in ("--source", f"{name}={at}")), *flags_of(*mixes))
+        return cluster.socket("w0")
+
+    run_group(tmp_path, partial(save_apart, tmp_path), [start(FIRST)] * 2)
+    socket = start(FIRST, f"{LATE}@1ep")
+    streams = [Stream(Dataset(socket, tail="uneven", local=(it, 2)), laggards="raise") for it in range(2)]
+    (behind, gathered), (ahead, _) = (torch.load(tmp_path / f"state-{it}") for it in range(2))
+    streams[0].load_state_dict(behind)
+    for stream, state in zip(streams, [gathered, ahead], strict=True):
+        with refused(SAVED_FLAGS, 2):
+            stream.load_state_dict(state)
+
+
+def test_a_trainer_that_outlives_its_launch_is_held_to_its_mixes(sources, tmp_path):
+    def start(*mixes):
+        named = [it for name, at in sources.items() for it in ("--source", f"{name}={at}")]
+        return Cluster(None, tmp_path / "run", 1, *named, *flags_of(*mixes))
+
+    with start(FIRST) as cluster:
+        loader = ByEpochLoader(Dataset(cluster.socket("w0"), tail="pad", timeout=PATIENCE_S))
+        assert len(list(islice(loader.batches(), 8))) == 8
+    with start(FIRST, f"{LATE}@1ep"), refused(SAVED_FLAGS, 2):
+        next(loader.batches())
+
+
+def test_loaders_that_would_lose_samples_in_every_epoch_are_refused(launch):
+    dropping, padding = launch(FIRST, tail="drop"), launch(FIRST)
+    for make in len, lambda it: EpochLoader(DataLoader(it, 8)):
+        with pytest.raises(ValueError, match='tail="drop" with a batch_size'):
+            make(dropping)
+    dropping.set_epoch(0)
+    with pytest.raises(ValueError, match='tail="drop" with a batch_size'):
+        next(iter(DataLoader(dropping, 8)))
+    padding.set_epoch(0)
+    for make in (
+        lambda: dropping.batch_sampler(12),
+        lambda: EpochLoader(DataLoader(padding, 12)),
+        lambda: next(iter(DataLoader(padding, 12))),
+    ):
+        with pytest.raises(ValueError, match="global batch of 12 does not divide --epoch-samples 32"):
+            make()
+    assert len(list(DataLoader(dropping, batch_sampler=dropping.batch_sampler(16)))) == 2
+    with pytest.raises(ValueError, match='laggards="skip"'):
+        Stream(padding)
+
+
+def test_frameworks_need_max_steps(launch, tmp_path):
+    import lightning
+    from transformers import TrainingArguments
+
+    import reshuffle.lightning
+    import reshuffle.transformers
+
+    class Module(lightning.LightningModule):
+        def training_step(self, _batch):
+            pytest.fail("it trains")
+
+        def configure_optimizers(self):
+            return None
+
+    loader = DataLoader(launch(FIRST), 8)
+    for data in reshuffle.lightning.DataModule(loader), EpochLoader(loader):
+        trainer = lightning.Trainer(accelerator="cpu", max_epochs=3, barebones=True)
+        with pytest.raises(ValueError, match="give max_steps to Lightning's Trainer"):
+            trainer.fit(Module(), data)
+    arguments = TrainingArguments(tmp_path, use_cpu=True, remove_unused_columns=False)
+    trainer = reshuffle.transformers.Trainer(torch.nn.Linear(1, 1), arguments, train_dataset=loader.dataset)
+    with pytest.raises(ValueError, match="give max_steps to TrainingArguments"):
+        trainer.train()

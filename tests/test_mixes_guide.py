@@ -1,0 +1,23 @@
+"""The language model of docs/mixes.md runs as pasted."""
+
+import json
+import re
+from collections import Counter
+
+from pages import ROOT, code_blocks, paste
+
+GUIDE, SECTION = ROOT / "docs/mixes.md", "An example with a language model"
+
+
+def test_the_language_model_anneals_at_a_relaunch_and_a_step_can_be_looked_at(tmp_path, monkeypatch):
+    monkeypatch.setenv("RESHUFFLE_DIR", str(tmp_path / "jobs"))
+    (tmp_path / "look.py").write_text(*code_blocks(GUIDE, "python", SECTION))
+    printed = paste("".join([*code_blocks(GUIDE, "sh", SECTION), "python look.py"]), tmp_path)
+
+    losses = dict(re.findall(r"saved step (\d+), in epoch \d+: loss (.*)", printed))
+    assert printed.count("saved step 100,") == 1
+    assert float(losses["200"]) < float(losses["20"])
+    packed = Counter(re.findall(r"^(\w+)/texts.jsonl#\d+ ", printed, re.MULTILINE))
+    assert packed["docstrings"] > packed["code"] == 0
+    shown = [json.loads(line)["key"] for line in printed.splitlines() if line.startswith('{"step":50,')]
+    assert {key.partition("/")[0] for key in shown} == {"help", "docstrings"}
