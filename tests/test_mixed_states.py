@@ -1,4 +1,4 @@
-"""Under `--mix`, which states load, and which programs are refused. tests/test_mixed_lives.py has many ranks."""
+"""Under `--mix`, which states load, and which programs are refused. test_mixed_lives.py has many ranks."""
 
 import re
 from functools import partial
@@ -48,7 +48,8 @@ class ByDataset:
     def batches(self):
         while True:
             self.dataset.set_epoch(self.epoch)
-            for self.count, batch in enumerate(self.loader, 1):
+            for number, batch in enumerate(self.loader, 1):
+                self.count = number
                 yield list(batch)
             self.epoch += 1
 
@@ -129,7 +130,9 @@ def test_a_state_loads_if_the_rows_agree_in_every_epoch_that_it_has_begun(launch
 def schedule(*mixes):
     """Each is like "3@5", for that many of four rows from epoch 5 on."""
     parsed = [(int(it.partition("@")[2] or 0), int(it[0])) for it in mixes]
-    return Schedule(16, tuple(Mix(at, f"a={it},b={4 - it}" + f"@{at}ep" * (at > 0), {"a": it}) for at, it in parsed))
+    return Schedule(
+        16, tuple(Mix(at, f"a={it},b={4 - it}" + f"@{at}ep" * (at > 0), {"a": it}) for at, it in parsed)
+    )
 
 
 @pytest.mark.parametrize(
@@ -216,7 +219,9 @@ def save_apart(folder, rank, socket):
 
 def test_one_ranks_commit_begins_an_epoch_for_all(up, sources, tmp_path):
     def start(*mixes):
-        cluster = up(1, *(it for name, at in sources.items() for it in ("--source", f"{name}={at}")), *flags_of(*mixes))
+        cluster = up(
+            1, *(it for name, at in sources.items() for it in ("--source", f"{name}={at}")), *flags_of(*mixes)
+        )
         return cluster.socket("w0")
 
     run_group(tmp_path, partial(save_apart, tmp_path), [start(FIRST)] * 2)

@@ -24,7 +24,7 @@ from rounds import until
 from store import Store
 
 MACHINES = WORKERS[:5]
-STAGES = ["pack", "bucket"]  # A loop over a `Stream` with this stage.
+STAGES = ["pack", "bucket", "group"]  # A loop over a `Stream` with this stage.
 FRAMEWORKS = ["ddp", "epoch_loader", "accelerate", "lightning", "transformers", *STAGES]
 EVICT_AFTER_S, LAUNCH_TIMEOUT_S = 15, 30
 BOUND_S = 150  # PyTorch's own timeouts, of 30 s, may follow each other.
@@ -39,6 +39,7 @@ def settings_for(frameworks, base, rng):
         settings |= {"samples": 601, "size": 12_000}
     if framework in STAGES:
         settings |= {"stage": framework, "has_a_laggard": rng.random() < 0.25}
+        settings["on_error"] = rng.choice(["raise", "skip", "replace"])
     if base["readers"]:
         settings["by_steps"] = (
             framework in ("epoch_loader", "accelerate", "lightning") and rng.random() < 0.85

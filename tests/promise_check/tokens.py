@@ -1,7 +1,7 @@
 """What a stream's trainer makes of each sample. A token names its sample's place, and its own in that."""
 
 MOST_TOKENS = 8
-BUFFER = 8  # Of `bucket`. Each batch has the item that has waited longest, so none waits for more batches.
+BUFFER = 8  # Of `bucket` and `group`. Each batch has the oldest item, so none waits for more batches.
 
 
 def tokens_of(place):

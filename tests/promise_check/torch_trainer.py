@@ -60,6 +60,13 @@ def tokenize(key, sample):
     return np.array(tokens_of(place_of(key, sample)))
 
 
+def tokenize_or_fail(key, sample):
+    """Fails on the samples that the stream's filter would leave out."""
+    if is_filtered(place := place_of(key, sample)) and place != WRONG:
+        raise ValueError("a bad sample")
+    return tokenize(key, sample)
+
+
 def from_all(own):
     everyone = [None] * dist.get_world_size()
     dist.all_gather_object(everyone, own)
@@ -325,8 +332,11 @@ def make_stream(dataset, plan, skips, is_slow, spill_dir):
     stage = reshuffle.pack(length=8, batch_size=3 - is_slow)
     if SETTINGS["stage"] == "bucket":
         stage = reshuffle.bucket(budget=8 * (3 - is_slow), buffer=BUFFER)
+    if SETTINGS["stage"] == "group":
+        stage = reshuffle.group(len, 3 - is_slow, buffer=BUFFER)
     options = {"num_workers": plan.loaders, "laggards": "skip" if skips else "raise", "spill_dir": spill_dir}
-    return reshuffle.torch.Stream(dataset, without_some, stage, **options)
+    stages = [without_some, stage] if plan.on_error == "raise" else [stage]
+    return reshuffle.torch.Stream(dataset, *stages, **options)
 
 
 def shrink_memory(pages):
@@ -339,7 +349,9 @@ def with_stream(model, plan):
     """A hash of all batches so far stands for the weights. Once a rank falls behind, it is let to skip. Once
     one has no memory for its rest, all get a folder.
     """
-    dataset = reshuffle.torch.Dataset(tail=plan.tail, transform=tokenize, elastic=True, **plan.reading)
+    transform = tokenize if plan.on_error == "raise" else tokenize_or_fail
+    options = {"on_error": plan.on_error, "max_errors": WRONG, "elastic": True, **plan.reading}
+    dataset = reshuffle.torch.Dataset(tail=plan.tail, transform=transform, **options)
     rank = reshuffle.connect().name(), int(os.environ["LOCAL_RANK"])
     layout, held_out = from_all(rank), validation_loader(plan)
     is_slow = SETTINGS["has_a_laggard"] and rank == min(layout)
@@ -430,6 +442,7 @@ def make_plan():
         saves_when_hit=not IS_EARLIER and random.random() < 0.5,
         memory_pages=random.choice([None, None, 0, 300]),
         validates_first=random.random() < 0.5,
+        on_error=SETTINGS.get("on_error", "raise"),
         reading={} if IS_EARLIER else {"threads": random.choice([0, 1, 3])},
     )
 

@@ -178,7 +178,9 @@ class EpochLoader:
             saved = saved.told(operator.index(untrained))
         elif saved.ranks:
             saved = _apart.settled(saved, self.dataset, self._rank, were_level=untrained == 0)
-        self.dataset._check_mixes(saved.stamp, saved.epochs_begun)  # which `untrained` or other ranks may move
+        self.dataset._check_mixes(
+            saved.stamp, saved.epochs_begun
+        )  # which `untrained` or other ranks may move
         self._reader.is_regrouped(saved.position_of(self._rank), is_own=saved.ranks is not None)
         self.dataset._expect(saved.stamp, saved.epochs_begun)
         self.dataset._take_asked_epoch()

@@ -105,7 +105,9 @@ class Judge:
         if not (plan.has_sampler or plan.on_error == "skip"):
             assert got.total() == len(steps) * READERS, f"the batch is short {where}"
 
-    def _check_stream(self, past: Past, plan: Plan, asked_after: dict[int, float], launched_at: float) -> None:
+    def _check_stream(
+        self, past: Past, plan: Plan, asked_after: dict[int, float], launched_at: float
+    ) -> None:
         batch, packs = past.batches[-1], plan.way == "pack"
         uses = Counter(piece for it in past.batches for part in it.parts for piece in part)
         due = self._due(past.begun)

@@ -41,7 +41,9 @@ class MixedLife:
         output_of("index", *self.corpus)
         program = [sys.executable, "-m", "lives.mixed.ranks", self.way]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        with Process(program, variables=TORCH_VARIABLES, cwd=Path(__file__).parents[2], **pipes) as self.ranks:
+        with Process(
+            program, variables=TORCH_VARIABLES, cwd=Path(__file__).parents[2], **pipes
+        ) as self.ranks:
             self.launch(line := first_line(self.random), None, Past(line))
             while self.launches < launches:
                 self.relaunch()
@@ -54,7 +56,9 @@ class MixedLife:
         line = next_line(random, kind, saved.line, saved.begun)
         if kind not in KINDS:
             line = self.checkpoints[random.choice(paths)].line
-        print(f"from {path.relative_to(self.folder)}, which has begun {saved.begun} epochs; the line is {kind}")
+        print(
+            f"from {path.relative_to(self.folder)}, which has begun {saved.begun} epochs; the line is {kind}"
+        )
         self.launch(line, path, saved)
 
     def launch(self, line: Line, checkpoint: Path | None, saved: Past) -> None:
@@ -62,7 +66,10 @@ class MixedLife:
         (folder := self.folder / f"launch-{self.launches}").mkdir()
         plan, flags = self.drawn_plan(folder, checkpoint, saved), [*self.job, *line.flags(random)]
         machines, local_ranks = random.choice([(1, 1), (1, 2), (2, 1), (2, 1), (2, 2), (3, 1)])
-        hosts, transport = "".join(random.sample("abcde", machines)), random.choice(["peers", "peers", "relay"])
+        hosts, transport = (
+            "".join(random.sample("abcde", machines)),
+            random.choice(["peers", "peers", "relay"]),
+        )
         keys = [key for it in self.judge.sources.values() for key in random.sample(it, 2)]
         moment = random.choice(["before", "at the launch", "in training", "in a pause", *["never"] * 4])
         delay_s, victim, ends_well = random.random(), random.randrange(3 * machines), random.random() < 0.5
@@ -121,15 +128,22 @@ class MixedLife:
             num_workers=random.choice([0, 0, 0, 1]),
         )
 
-    def start(self, site: Site, hosts: str, ranks: int, flags: list[str], folder: Path) -> list[dict[str, str]]:
+    def start(
+        self, site: Site, hosts: str, ranks: int, flags: list[str], folder: Path
+    ) -> list[dict[str, str]]:
         """Returns each rank's variables."""
         place = {"NNODES": len(hosts), "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": free_port()}
         for number, host in enumerate(hosts):
             own = {"NODE_RANK": number, "XDG_CACHE_HOME": self.folder / f"cache-{host}"}
-            site.start(host, *flags, command=[*LAUNCHER, folder / host], RESHUFFLE_CORPUS=None, **place, **own)
+            site.start(
+                host, *flags, command=[*LAUNCHER, folder / host], RESHUFFLE_CORPUS=None, **place, **own
+            )
         everyone: list[dict[str, str]] = []
         for number, (host, machine) in enumerate(zip(hosts, site.machines, strict=True)):
-            wait_until(lambda at=folder / host: at.exists() or any(it.process.poll() for it in site.machines), "the command has started")
+            wait_until(
+                lambda at=folder / host: at.exists() or any(it.process.poll() for it in site.machines),
+                "the command has started",
+            )
             assert (folder / host).exists(), machine.log.read_text()
             given = dict(it.split("=", 1) for it in (folder / host).read_text().split("\0")[:-1])
             for local_rank in range(ranks):
@@ -156,7 +170,12 @@ class MixedLife:
         return [record[:end] for record, end in zip(records, ends, strict=True)]
 
     def check(
-        self, plan: Plan, start: Past, flags: list[str], records: list[list[dict[str, Any]]], launched_at: float
+        self,
+        plan: Plan,
+        start: Past,
+        flags: list[str],
+        records: list[list[dict[str, Any]]],
+        launched_at: float,
     ) -> None:
         batches = [
             Batch(

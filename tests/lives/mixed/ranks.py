@@ -1,7 +1,7 @@
 """Training programs, written as the guides say. Each rank records its batches and steps, and its end.
 
-As a program it imports a way's libraries once, which takes seconds, and forks the ranks of each launch. A line
-of its input has the plan and each rank's variables, and it answers once all have ended.
+As a program it imports a way's libraries once, which takes seconds, and forks the ranks of each launch.
+A line of its input has the plan and each rank's variables, and it answers once all have ended.
 """
 
 import datetime

@@ -122,7 +122,7 @@ class State:
 
     @property
     def epochs_begun(self) -> int:
-        """By the commits of any rank that it knows. What lay in a stage counts, since it has shaped batches."""
+        """By the commits of any rank that it knows. What lay in a stage counts: it has shaped batches."""
         drawn = (it.epoch + bool(it.index) for it in self.positions.values())
         return max([*drawn, *(epoch + 1 for epoch, it in self.rests.items() if it != Rest())])
 
