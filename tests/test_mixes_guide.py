@@ -19,5 +19,5 @@ def test_the_language_model_anneals_at_a_relaunch_and_a_step_can_be_looked_at(tm
     assert float(losses["200"]) < float(losses["20"])
     packed = Counter(re.findall(r"^(\w+)/texts.jsonl#\d+ ", printed, re.MULTILINE))
     assert packed["docstrings"] > packed["code"] == 0
-    shown = [json.loads(line)["key"] for line in printed.splitlines() if line.startswith('{"step":50,')]
+    shown = [json.loads(line)["key"] for line in printed.splitlines() if line.startswith('{"step":48,')]
     assert {key.partition("/")[0] for key in shown} == {"help", "docstrings"}

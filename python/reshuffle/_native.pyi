@@ -8,7 +8,18 @@ VERSION: str
 
 _Mixes: TypeAlias = list[tuple[int, str, dict[str, int]]]
 _Job: TypeAlias = tuple[
-    str, int, list[str], int | None, bool, list[str], tuple[int, int], int | None, int | None, int, int, _Mixes
+    str,
+    int,
+    list[str],
+    int | None,
+    bool,
+    list[str],
+    tuple[int, int],
+    int | None,
+    int | None,
+    int,
+    int,
+    _Mixes,
 ]
 
 def unpack_row(packed: bytes, decode: Callable[[str, bytes], Any]) -> Any: ...

@@ -7,7 +7,7 @@ import math
 from collections import Counter
 from typing import NamedTuple
 
-from .model import EPOCH_STEPS, READERS, Line, Steps, check_order, typed
+from .model import EPOCH_STEPS, READERS, Line, Steps, check_order
 from .plan import BUFFER, Plan, is_bad, shape_of, tokens_of
 
 
@@ -60,10 +60,10 @@ class Judge:
         if line.loads(saved.line, saved.begun):
             assert not any(refusals), f"a sound line was refused: {refusals}"
             return False
-        flags = " ".join(f"--mix {typed(*it)}" for it in sorted(saved.line.mixes.items()))
         for refusal in refusals:
             assert refusal, f"a checkpoint that has begun {saved.begun} epochs of {saved.line} was loaded"
-            assert f"--epoch-samples {READERS * EPOCH_STEPS} {flags}`" in refusal, refusal
+            named = Line.of_flags(refusal.split("`")[1])
+            assert named.as_rows() == saved.line.as_rows(), f"it names other mixes: {refusal}"
             assert f"at @{max(saved.begun, 1)}ep" in refusal, refusal
         return True
 

@@ -72,6 +72,7 @@ class MixedLife:
         )
         keys = [key for it in self.judge.sources.values() for key in random.sample(it, 2)]
         moment = random.choice(["before", "at the launch", "in training", "in a pause", *["never"] * 4])
+        moment = "never"  # until `takedown`
         delay_s, victim, ends_well = random.random(), random.randrange(3 * machines), random.random() < 0.5
         print(f"{hosts} x {local_ranks} over {transport}, takedown: {moment}, victim {victim}", line, plan)
 

@@ -30,6 +30,20 @@ class Line(NamedTuple):
 
     mixes: dict[int, Shares]
 
+    @classmethod
+    def of_flags(cls, flags: str) -> "Line":
+        length, *mixes = flags.split(" --mix ")
+        assert length == f"--epoch-samples {READERS * EPOCH_STEPS}"
+        parts = (it.removesuffix("ep").partition("@") for it in mixes)
+        named = {int(epoch or 0): (it.split("=") for it in shares.split(",")) for shares, _, epoch in parts}
+        return cls({epoch: {name: int(it) for name, it in pairs} for epoch, pairs in named.items()})
+
+    def as_rows(self) -> dict[int, Counter[str]]:
+        """Of each mix that changes something."""
+        return {
+            it: self.rows_in(it) for it in self.mixes if not it or self.rows_in(it) != self.rows_in(it - 1)
+        }
+
     def shares_in(self, epoch: int) -> Shares:
         return self.mixes[max(it for it in self.mixes if it <= epoch)]
 
@@ -44,8 +58,9 @@ class Line(NamedTuple):
         return [f"--epoch-samples={READERS * EPOCH_STEPS}", *random.sample(mixes, len(mixes))]
 
     def loads(self, saved: "Line", begun: int) -> bool:
-        planned = [it for it in saved.mixes if it and saved.rows_in(it) != saved.rows_in(it - 1)]
-        lacks_one = any(it not in self.mixes and self.rows_in(it) != saved.rows_in(it) for it in planned)
+        lacks_one = any(
+            it not in self.mixes and self.rows_in(it) != rows for it, rows in saved.as_rows().items()
+        )
         return self.rows_through(begun - 1) == saved.rows_through(begun - 1) and not lacks_one
 
 

@@ -1,0 +1,22 @@
+# Mixes in a state
+
+**Problem.** A relaunch may add or change a `--mix`, and the job's id stays. No master knows which checkpoint will be loaded, so only the trainer can tell whether the new line would change batches that have been trained on.
+
+**Choice.** The stamp of each state ends in the launch's whole schedule (`python/reshuffle/_mixes.py`). How many epochs the state has begun is worked out at the load, from its position.
+
+| option | why not |
+|---|---|
+| save the number of begun epochs | it differs between ranks, and `torch.distributed.checkpoint` may take each field from another rank. The schedule is the same on all. And `untrained=` moves the position at the load |
+| save a digest of the begun epochs' rows | the refusal could not print the flags, nor see that a planned mix is missing |
+| compare the flags as typed, as a prefix | a reordered or rescaled line would be refused, and a plan could not be changed |
+| check only when the first slice comes | that fetches an epoch before the refusal. The load asks the worker for the job instead. Each slice is still checked, since a trainer may outlive its launch |
+
+**What counts as begun.** For a loader, a commit within the epoch or at its end. For a stream, any sample that was drawn by the commit, even if it still lies in `bucket` or `group`: the buffer has decided which samples shared the earlier batches. A rank's own state is judged alone. That is safe, since no epoch is released without the rank that refuses.
+
+**A planned mix is missing** if the line has no mix at its epoch, and reads other rows there. So moving it earlier needs nothing, and postponing it needs the old shares at the old epoch. A saved mix that changes nothing is no plan.
+
+**Global batches.** One that does not divide the epoch is refused under `"pad"` too, where it loses nothing but repeats samples or leaves a short batch in every short epoch. Accumulation is not checked: frameworks take a short step at an epoch's end, which loses nothing, and Lightning may change it in a callback.
+
+**A wrong guess.** The judge of `tests/lives/mixed` first wanted the refusal to quote the flags as typed. A job's record keeps its earlier text if a relaunch has the same rows, so the judge compares rows.
+
+**Lives.** Importing Lightning or the Trainer takes longer than a whole launch of this job, so one process imports them and forks each launch's ranks, with the variables that `reshuffle run` gave its command.
