@@ -23,7 +23,7 @@ ifneq ($(wildcard $(TOOLS)/bin/python),)
 export PYO3_PYTHON := $(TOOLS)/bin/python
 endif
 
-.PHONY: bench-cold-start bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow test-bugs root-tools check-promises faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu read-rates test-nccl test-schedulers develop format wheel
+.PHONY: bench-cold-start bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow test-bugs root-tools check-promises churn faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu read-rates test-nccl test-schedulers develop format wheel
 
 SIDE_BY_SIDE := $(shell [ "$$(nproc)" -lt 16 ] || echo --jobs 3 --output-sync=target --keep-going)
 
@@ -83,6 +83,10 @@ faults: develop
 # Every promise, from outside. Needs root: make check-promises ARGS='--transport relay --etcd --seed 7'
 check-promises: root-tools develop
 	$(VENV)/bin/python tests/promise_check/run.py $(ARGS)
+
+# An elastic torchrun whose machines fail at random: make churn ARGS='--seed 7 --minutes 60'
+churn: develop
+	PYTHONPATH=tests $(VENV)/bin/python -m churn $(ARGS)
 
 # DDP, an elastic resume, Lightning and Accelerate under NCCL. Needs one GPU.
 test-nccl: develop

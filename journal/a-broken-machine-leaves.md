@@ -46,3 +46,12 @@ The worker is stopped before the command, since torchrun may take 30 s to stop, 
 They were all in `set_epoch`, which is the very condition for telling a machine to leave, and so torch never noticed. The master's machine now removes the worker as an operator would, without `--force`, once it has itself seen `should_leave`, the head says that the machine has left, and the worker is silent.
 An eviction by the master was the alternative. A removal needs no new rule there, and keeps the broken machine out if a scheduler starts it again with the same folder.
 With it, the next batch came 107 s after the disk died, and 0.1 s after torch's new process group. That is one run on a shared machine, and includes torchrun's last call of 30 s.
+
+## Two seeds that a later sweep found
+
+**16250000227: a dead disk was never told.** One machine's trainers asked anew every 2 s, as a script does that calls `set_epoch` with a `timeout` in a loop. For a moment each time, not all the others were asking, and that cleared the count.
+The count now only stands still, and is cleared when the worker is mended. A machine is told only while it is in the way.
+
+**16240000286: a machine was told though four of seven disks were dead.** Two of those workers had their slices, wrote nothing, and so reported nothing. Ten seconds into the count the master now begins its ballot anew.
+Each worker must save its promise, so a dead disk shows at once, and a hung one 30 s later, still before anybody is told. A probe on a timer in each worker was the alternative, but it would write in every healthy job.
+A disk that dies after that try is not known, as with any fault that comes later.

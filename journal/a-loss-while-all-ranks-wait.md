@@ -51,3 +51,28 @@ The first column is what the same failures cost in mid-epoch.
 ## How it is checked
 
 The simulation has no `run` and no ranks. The round `lost_in_a_wait` of the check of promises loses a machine under `--evict-after 1h` while all ranks wait, and its rule **known_errors** rejects a `MachineLost` after a pause or a node's death.
+
+## A restart that torchrun does not count
+
+Two cases still cost `--evict-after`: a loss when torchrun has no restart left, as by default, and a silent one under PyTorch's default timeouts.
+
+| option | verdict |
+|---|---|
+| Raise anyway | It ends a launch that a new machine would have saved. That was the first version. |
+| `run` starts every torchrun again | Not built. It overrules the user's `--max-restarts`, and the head's torchrun takes the store with it. |
+| Start a second torchrun for a moment, so that the others restart for it | Not built. It could become a member of the new group before it is killed. |
+| A waiting rank adds an entry to torchrun's wait list | Chosen. |
+
+torchrun restarts all ranks for a machine on its wait list, and does not count that. The entry has the oldest heartbeat that is listed and sends none, so it is forgotten before the new group is made.
+This relies on the layout of torchrun's state, which is not public. If anything in it fails, the ranks wait as before, and `tests/test_churn.py` fails with that version of PyTorch.
+
+Only an elastic dataset asks, and only if `MIN` machines are left: any other would fail in the smaller group, where it could have waited for a replacement.
+A silence counts from torchrun's `read_timeout`, 60 s. That is no guess, since a torchrun that is cut off for so long [gives up](a-torchrun-that-was-away.md). Only a machine that is frozen whole could have come back.
+
+FILLFIGURES
+
+### What is PyTorch's own timeout
+
+A rank that is in a collective call when a machine falls silent waits for the process group's `timeout`: 30 minutes under Gloo, and 10 under NCCL. No code of ours runs in that rank until the call returns. torchrun's agent restarts ranks in two cases only,
+a failed rank and a machine on the wait list, and a missing heartbeat is neither. So no group is made before that timeout, whatever the job does, and once one is made the next batch follows within a second.
+A spare or a replacement ends that wait, since it joins the wait list. A thread of ours in each rank could do so too. But it would overrule a timeout that is the user's to set, for a call that is not ours, and so it was not built.

@@ -19,3 +19,7 @@ is due. For 5% of the seats that is 0.14 of the corpus, spread over four epochs.
 The [present map](seats-to-workers.md) moves more than the least, but a perfect one would still miss the aim, and any other map would change the slices of stored jobs.
 
 **What could reach it.** The former holder of a moved seat still has its samples, so workers could pass those on, as under `peers`. Under relays and multicast they have no connections to each other.
+
+**Under `run`** a replacement took the lost name every time. Twenty machines ran below `MAX` with no ranks, as under torchrun's c10d, and one was killed and replaced before each of ten epochs. In three runs the link carried
+0.17 with no churn, and 0.30 to 0.32 from the fifth replacement on. That is the 0.17 + 0.14 reasoned above, so **the aim is missed by a hundredth or two, and only a scheme that holds less for each seat could meet it.**
+A newcomer gets a new name in two cases, both below `MAX`: it comes before the loss, or it is given a `--machine-rank` that no lost machine had. Each says that it is another machine, and not a replacement.

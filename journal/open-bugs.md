@@ -56,4 +56,4 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought` | A hurried fetch is not cut down to the samples that the worker still lacks. |
 | `test_one_file_that_only_all_disks_together_can_hold_is_read_once` | A file has one holder, and [a mirror is a whole file](mirrors-that-give-way.md). |
 | `test_machines_with_other_ranks_stage_nothing_again` | [Senders are numbered by rank](automatic-senders.md), whereas workers keep their names. |
-| `no_machine_is_told_to_leave_if_most_disks_have_died` | A worker that has its slice writes nothing, so [its master takes it for well](checks-after-stores-and-lost-machines.md#a-sweep). |
+| `test_a_replacement_at_another_address_takes_over_a_standby_master` | [No list of masters may grow](masters-are-not-replenished.md) while a folder's list shows that a launch has stopped. |

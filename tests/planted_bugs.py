@@ -268,7 +268,10 @@ BUGS = {
         (EVICTION, "slot.incarnation.is_some()", "slot.incarnation.is_some() || true"),
     ],
     "take a late quorum for a member that is left out": [
-        (EVICTION, " && !proposed.is_evicted(name)", ""),
+        (EVICTION, "WorkerState::Removed(_)", "WorkerState::Removed(_) | WorkerState::Evicted(_)"),
+    ],
+    "take a late quorum for a member that is left out, under the next master": [
+        (EVICTION, "*silence >= self.eviction.lull.end", "*silence >= Duration::ZERO"),
     ],
     "wait for a member that is left out by trainers that validate first": [
         (
@@ -280,6 +283,10 @@ BUGS = {
     "tell a broken machine to leave that the job cannot spare": [
         (BREAKDOWNS, "&& can_do_without() {", "&& (can_do_without() || true) {"),
         ("master/src/motions.rs", "has_warm_quorum_without(&names)", "has_warm_quorum_without(&[])"),
+    ],
+    "tell a broken machine to leave without trying the other disks": [(BREAKDOWNS, "from_secs(10)", "MAX")],
+    "count anew against a broken machine whenever a trainer asks again": [
+        (BREAKDOWNS, "{ before + elapsed } else { before }", "{ before + elapsed } else { Duration::ZERO }"),
     ],
     "tell a broken machine to leave at once": [(BREAKDOWNS, "from_secs(50)", "from_secs(5)")],
     "wait for a broken machine for ever": [

@@ -91,3 +91,16 @@ def test_a_torchrun_whose_store_is_frozen_does_not_hold_up_the_end(site):
     time.sleep(50)
     with bug_shows():
         assert machine.process.poll() is not None
+
+
+def test_a_replacement_at_another_address_takes_over_a_standby_master(network, corpus):
+    *others, lost = machines = network.launch("ab", "--masters", 2)
+    train(machines, 0, corpus)
+    network.lose(lost)
+    train(
+        [*others, new := network.start("c", "--masters", 2, NNODES=2, NODE_RANK=1, MASTER_ADDR="a")],
+        1,
+        corpus,
+    )
+    with bug_shows():
+        assert "master" in new.nodes()

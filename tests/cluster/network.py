@@ -39,7 +39,7 @@ class Network:
 
     def plug_in(self, host: str) -> None:
         """Gives the host a new interface, always with the same addresses."""
-        peer = f"eth0 address 02:00:00:00:00:0{host} netns {self.holders[host].pid}"
+        peer = f"eth0 address 02:00:00:00:00:{self.HOSTS.index(host) + 10:02x} netns {self.holders[host].pid}"
         self.sh(None, f"ip link add to-{host} type veth peer {peer}; ip link set to-{host} master br0 up")
         self.sh(host, f"ip addr add {self.address(host)}/24 dev eth0; ip link set eth0 up")
 

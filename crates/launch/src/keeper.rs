@@ -31,7 +31,7 @@ use rustix::{
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
 use super::{
-    pause::{Pause, Uptime},
+    pause::{Pause, Uptime, hold_all_but_ranks},
     witness::Witness,
 };
 
@@ -118,6 +118,8 @@ pub struct Keeper {
     scripts_groups: Vec<Option<Pid>>,
     seen_awake_at: Instant,
     pause: Pause,
+    /// torchrun's agent and what is around it, while those are held.
+    held_agent: Option<Vec<Pid>>,
 }
 
 impl Keeper {
@@ -144,6 +146,7 @@ impl Keeper {
             mark: format!("{RUN_VARIABLE}={id}"),
             scripts_groups,
             seen_awake_at: Instant::now(),
+            held_agent: None,
         })
     }
 
@@ -166,7 +169,28 @@ impl Keeper {
         self.pause.began_at()
     }
 
+    /// Keeps torchrun's agent from running, and not its ranks. Returns whether it was running until now.
+    pub fn hold_the_agent(&mut self) -> bool {
+        let was_running = self.held_agent.is_none();
+        self.held_agent.get_or_insert_with(|| hold_all_but_ranks(Pid::from_child(&self.process)));
+        was_running
+    }
+
+    pub fn free_the_agent(&mut self) {
+        self.signal_the_held_agent(Signal::CONT);
+    }
+
+    fn signal_the_held_agent(&mut self, signal: Signal) {
+        self.held_agent
+            .take()
+            .into_iter()
+            .flatten()
+            .rev()
+            .for_each(|process| _ = kill_process(process, signal));
+    }
+
     pub fn kill(&mut self) {
+        self.signal_the_held_agent(Signal::KILL);
         self.pause.kill();
         _ = self.process.kill();
     }

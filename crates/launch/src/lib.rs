@@ -10,6 +10,7 @@
 //! | `placeholder` | answering `status` until the master runs |
 //! | `earlier`, `etcd`, `replace` | whether an earlier launch could go on beside this one |
 //! | `fence`, `pause` | with etcd, whether the command may run, or a later launch may have begun |
+//! | `agent_guard` | whether an elastic torchrun may act, or this machine may have lost its place |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | the settings of its nodes |
 //! | `room`, `store_warning` | the disk that its worker may need, which mirrors must leave, and the warning if they do not fit |
@@ -20,6 +21,7 @@
 //!
 //! What a launch means to the job is in the master's own module of that name.
 
+mod agent_guard;
 mod earlier;
 mod etcd;
 mod fence;

@@ -77,10 +77,22 @@ impl Pause {
     }
 }
 
+/// Stops the processes below the keeper that are not of a rank, and returns them, each after its parent.
+pub fn hold_all_but_ranks(keeper: Pid) -> Vec<Pid> {
+    let (mut held, mut generation) = (Vec::new(), vec![keeper]);
+    while !generation.is_empty() {
+        generation = children_of(generation).filter(|&process| !is_of_a_rank(process)).collect();
+        generation.iter().for_each(|&process| _ = kill_process(process, Signal::STOP));
+        held.extend(&generation);
+    }
+    held
+}
+
+fn is_of_a_rank(process: Pid) -> bool {
+    let variables = fs::read(format!("/proc/{}/environ", process.as_raw_pid())).unwrap_or_default();
+    variables.split(|&byte| byte == 0).any(|it| it.starts_with(b"TORCHELASTIC_RESTART_COUNT="))
+}
+
 fn is_an_agent(process: Pid) -> bool {
-    let is_of_a_rank = |process: Pid| {
-        let variables = fs::read(format!("/proc/{}/environ", process.as_raw_pid())).unwrap_or_default();
-        variables.split(|&byte| byte == 0).any(|it| it.starts_with(b"TORCHELASTIC_RESTART_COUNT="))
-    };
     !is_of_a_rank(process) && children_of(vec![process]).any(is_of_a_rank)
 }

@@ -2,7 +2,7 @@
 
 use std::{
     env,
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     path::Path,
     sync::{Arc, atomic::Ordering},
     thread::{self, JoinHandle},
@@ -20,11 +20,13 @@ use rustix::process::{Signal, geteuid};
 
 use super::{
     Launch,
+    agent_guard::{AgentGuard, Store, Treatment},
     fence::{self, Fence, Permit},
     inherited,
     keeper::{Keeper, Signals},
     nodes,
     operator::{Look, Lookout, Situation},
+    pause::uptime,
     rendezvous::{
         Attendee, PLACE_WAS_TAKEN,
         protocol::{FromHead, LastLaunch, Losses, NodeKind, Outsiders, Stage, Start},
@@ -73,6 +75,10 @@ pub struct Session<'a> {
     published: Losses,
     stalls: Stalls,
     fence: Option<Fence>,
+    /// With the address of torchrun's store. The head has none, since it keeps its place.
+    agent_guard: Option<(AgentGuard, SocketAddr)>,
+    /// The command has been killed, to be started again.
+    is_restarting: bool,
     /// When this process was last told to stop.
     signalled_at: Option<Time>,
     /// Its master leads, and the machine of the first is not there to write the report.
@@ -131,6 +137,8 @@ impl<'a> Session<'a> {
             published: Losses::default(),
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
+            agent_guard: None,
+            is_restarting: false,
             signalled_at: None,
             inherits_the_report: false,
             awaited: Some(format!("a master to answer, at {}", start.master_list())),
@@ -210,12 +218,19 @@ impl<'a> Session<'a> {
         }
         let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
         self.obey_the_fence(&mut keeper);
+        self.agent_guard =
+            self.launch.place.torch_rendezvous.as_ref().filter(|_| !self.start.is_head).map(|it| {
+                let mut store = self.attendee.head();
+                store.set_port(it.port);
+                (AgentGuard::new(uptime(), Duration::from_secs(it.timeout_s)), store)
+            });
         let was_early = self.is_early;
         let outcome = match self.await_command(&mut keeper) {
             Ok(code) if self.was_signalled() => {
                 self.serve_those_that_save();
                 Ok(code)
             }
+            Ok(_) if std::mem::take(&mut self.is_restarting) => return Ok(None),
             Ok(1..) if self.situation.is_rejoining && was_early => {
                 logging::notice(
                     "the command has failed with no slice; it starts again once the others end their epoch",
@@ -284,12 +299,19 @@ impl<'a> Session<'a> {
         // Ties a checkpoint to its job.
         variables.push(("RESHUFFLE_JOB_ID", self.start.job.id.to_string()));
         variables.push(("RESHUFFLE_MASTER", self.start.master_list()));
+        // Lets waiting ranks ask for a new process group. It is empty in place of one that an outer job has left.
+        let rendezvous = self.launch.place.torch_rendezvous.as_ref().map(serde_json::to_string);
+        variables.push(("RESHUFFLE_TORCH_RENDEZVOUS", rendezvous.transpose()?.unwrap_or_default()));
         Ok(variables)
     }
 
     /// One turn of every wait. Fails if the launch cannot go on.
     fn tend(&mut self) -> Result<()> {
-        match self.attendee.next() {
+        let news = self.attendee.next();
+        if let Some((guard, _)) = self.agent_guard.as_mut().filter(|_| news.is_some()) {
+            guard.hear_the_head(uptime());
+        }
+        match news {
             Some(FromHead::Abort(line)) => {
                 self.is_displaced |= line == PLACE_WAS_TAKEN;
                 bail!(line)
@@ -340,6 +362,9 @@ impl<'a> Session<'a> {
     }
 
     fn take_look(&mut self, Look { reports, leader, status, has_told_of_end }: Look) {
+        if let Some((guard, _)) = self.agent_guard.as_mut().filter(|_| !reports.is_empty()) {
+            guard.hear_a_master(uptime());
+        }
         if self.start.is_head {
             self.outsiders.update(&reports);
             self.attendee.report_outsiders(self.outsiders.clone());
@@ -408,6 +433,29 @@ impl<'a> Session<'a> {
         permit
     }
 
+    fn guard_the_agent(&mut self, keeper: &mut Keeper) {
+        let Some((guard, store)) = &mut self.agent_guard else { return };
+        // An agent that obeys a signal leaves the rendezvous open.
+        let treatment = match self.signalled_at {
+            None => guard.treatment(uptime(), self.attendee.silence(), || Store::probe(*store)),
+            Some(_) => Treatment::Run,
+        };
+        let why = match treatment {
+            Treatment::Run => return keeper.free_the_agent(),
+            Treatment::Hold if keeper.hold_the_agent() => {
+                return logging::warning("torchrun is paused until the head answers, and its ranks go on");
+            }
+            Treatment::Hold => return,
+            Treatment::Restart => "the head answers again, but too late for torchrun, which is started anew",
+            Treatment::Kill => {
+                "torchrun is killed, since the head has been out of reach for twice its read_timeout"
+            }
+        };
+        logging::warning(why);
+        keeper.kill();
+        (self.agent_guard, self.is_restarting) = (None, treatment == Treatment::Restart);
+    }
+
     fn await_command(&mut self, keeper: &mut Keeper) -> Result<u8> {
         let (mut was_stopping, mut failure) = (false, None);
         loop {
@@ -419,6 +467,9 @@ impl<'a> Session<'a> {
                 if received.is_to_stop() {
                     self.signalled_at = Some(self.attendee.now());
                 }
+            }
+            if failure.is_none() || self.was_signalled() && !self.is_displaced {
+                self.guard_the_agent(keeper);
             }
             let told_ago = self.signalled_at.map(|at| self.attendee.now() - at);
             let is_stopping = told_ago.is_some_and(|ago| ago < self.launch.args.launch_timeout);
@@ -455,7 +506,8 @@ impl<'a> Session<'a> {
         if keeper.paused_at().is_some() || self.is_displaced {
             keeper.kill()
         } else {
-            keeper.signal(Signal::TERM)
+            keeper.signal(Signal::TERM);
+            keeper.free_the_agent();
         }
         let (began, mut patience) = (Instant::now(), STOP_WITHIN);
         while keeper.exit_code(self.nodes.nodes().map(|node| node.pid))?.is_none() {

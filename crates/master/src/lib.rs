@@ -293,7 +293,10 @@ impl Master {
         if !self.has_stood_still(now) {
             self.director.count_silence(now, elapsed, self.could_evict());
             self.director.count_holdups(now, elapsed);
-            self.director.count_breakdowns(now, elapsed, &self.dispensable_broken_members(now));
+            if self.director.count_breakdowns(now, elapsed, &self.dispensable_broken_members(now)) {
+                // Each worker saves its promise for the ballot that follows.
+                self.council.give_up();
+            }
         }
         (self.decided_at, self.has_news) = (now, false);
         if self.has_named_record() {

@@ -80,3 +80,15 @@ fn a_masters_own_pause_does_not_count() {
     job.paused_master = None;
     assert!(leavers_after(&mut job, 5).is_empty());
 }
+
+#[test]
+fn trainers_that_ask_again_and_again_do_not_put_it_off() {
+    let mut job = break_down(Job::running(3, 1), &[2], DEAD_DISK);
+    for _ in 0..6 {
+        job.workers[0].asking = None;
+        assert!(leavers_after(&mut job, 1).is_empty());
+        job.workers[0].asking = Some(1);
+        job.run_for(9);
+    }
+    assert_eq!(leavers_after(&mut job, 0), ["w2"]);
+}

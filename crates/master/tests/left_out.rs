@@ -151,3 +151,24 @@ fn never_turns_off_both_kinds_of_eviction() {
     name(&mut job, &[0, 1], &[0, 1]);
     assert!(stays_whole(&mut job, 1000));
 }
+
+/// The next master's members lack the evicted one, though it is still a voter.
+#[test]
+fn an_open_eviction_that_the_next_master_finds_does_not_bring_a_late_quorum_forward() {
+    for is_removed_by_an_operator in [false, true] {
+        let mut job = Job::running(4, 1);
+        job.route(&[3], None);
+        job.workers.iter_mut().for_each(|worker| worker.pauses_at_a_proposal = true);
+        name(&mut job, &[0, 1, 2], &[0, 1, 2]);
+        assert!(job.run_until(5, |job| job.workers[0].is_paused));
+        job.run_for(1);
+        job.stop_master(0);
+        job.workers.iter_mut().for_each(|it| (it.pauses_at_a_proposal, it.is_paused) = (false, false));
+        job.restart(&[0, 1, 2]);
+        job.restart_master(0);
+        assert!(!job.run_until(EVICT_AFTER_S - 2, |job| job.status(0).leads));
+        assert_eq!(job.status(0).evicted, ["w3"], "the master has found the open eviction");
+        assert!(!is_removed_by_an_operator || job.confirms(0, change(&[], &["w3"], false)));
+        assert!(job.run_until(if is_removed_by_an_operator { 1 } else { 4 }, |job| job.status(0).leads));
+    }
+}

@@ -227,7 +227,7 @@ fn seeds_that_once_failed_pass() {
         13_000_002_233, 13_000_002_780, 13_020_002_538, 13_181_005_147, 13_197_001_588, 13_320_002_430,
         13_400_000_102, 13_428_007_081, 13_430_001_203, 13_430_002_492, 13_442_009_424, 13_445_008_141,
         13_890_800_640, 14_000_007_139, 14_000_013_856, 14_000_019_302, 14_000_023_822, 14_390_201_673,
-        15_240_000_301,
+        15_240_000_301, 16_240_000_286, 16_250_000_227,
         102_390_000_158, 200_000_000_197, 200_000_014_574, 200_000_015_800, 200_020_014_263, 200_140_060_668,
         200_140_060_750, 200_160_000_002, 200_192_000_279,
         201_390_080_129, 201_640_080_421, 202_000_000_002, 202_000_000_149,
@@ -270,13 +270,6 @@ fn an_addition_that_comes_back_overrules_a_release_only_if_the_ledger_was_restor
     assert_eq!(limits::bring_back_an_addition(false), Ok(()));
     let breach = limits::bring_back_an_addition(true).unwrap_err();
     assert_eq!(breach, "barrier: the release that trainers hold is overruled");
-}
-
-/// Four of seven disks die, but two of those workers have their slices, and so have yet to notice.
-#[test]
-#[ignore = "a known issue"]
-fn no_machine_is_told_to_leave_if_most_disks_have_died() {
-    run(16_240_000_286).unwrap();
 }
 
 /// Each of these seeds goes past a limit of the fault model before a judge objects. `journal/seeds-name-their-situations.md`

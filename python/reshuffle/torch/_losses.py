@@ -17,6 +17,7 @@ from typing import Any, cast
 import torch.distributed as dist
 
 from reshuffle import Error
+from reshuffle.torch._rendezvous import Rendezvous
 
 
 class MachineLost(Error, dist.DistNetworkError):
@@ -54,11 +55,13 @@ def note_earlier_losses(socket: str) -> None:
     _ended_earlier.setdefault(dist.group.WORLD, {}).setdefault(socket, Losses.beside(socket).ended)
 
 
-def check_no_loss(socket: str, workers: Collection[str], waited_s: float) -> None:
-    """Raises if a collective call among these workers' ranks would have failed within `waited_s`."""
+def check_no_loss(socket: str, workers: Collection[str], waited_s: float, *, is_elastic: bool) -> None:
+    """Raises if a collective call among these workers' ranks would have failed within `waited_s`.
+
+    Where that would end the launch, or come only after a long timeout, an elastic dataset has torchrun
+    restart the ranks instead.
+    """
     if (world := dist.group.WORLD) is None or (earlier := _ended_earlier.get(world, {}).get(socket)) is None:
-        return
-    if _would_end_the_launch():
         return
     losses = Losses.beside(socket)
     causes = {worker: "has left the launch" for worker, _ in losses.ended - earlier}
@@ -67,11 +70,15 @@ def check_no_loss(socket: str, workers: Collection[str], waited_s: float) -> Non
             causes[worker] = (
                 f"has been silent for {silent_s} s, which the process group's timeout does not allow"
             )
-    if lost := min(causes.keys() & workers, default=None):
+    if (lost := min(causes.keys() & workers, default=None)) and not _would_end_the_launch():
         raise MachineLost(
             f"the machine of worker {lost} {causes[lost]}, so its ranks will not come to this epoch; restart "
             "the ranks, as an elastic torchrun does by itself, or make a new process group"
         )
+    if is_elastic and (causes or losses.silent_s) and (rendezvous := Rendezvous.of_this_rank()):
+        given_up = {worker for worker, seconds in losses.silent_s.items() if seconds >= rendezvous.timeout_s}
+        if rendezvous.least_machines <= len(set(workers) - causes.keys() - given_up) < len(workers):
+            rendezvous.ask_for_a_new_group()
 
 
 def _would_end_the_launch() -> bool:

@@ -177,7 +177,9 @@ class MembershipWatch:
         if self._ranks.by_worker is None or progress.waited_s < self._polled_s + POLL_S:
             return
         self._polled_s = progress.waited_s
-        check_no_loss(self._worker.socket, self._ranks.by_worker, progress.waited_s)
+        check_no_loss(
+            self._worker.socket, self._ranks.by_worker, progress.waited_s, is_elastic=self._is_named
+        )
         try:
             job = self._worker.job(timeout=0)
         except Timeout:

@@ -121,7 +121,19 @@ pub struct Place {
     /// With fewer machines than the most, how long after the last one came the launch goes ahead.
     pub last_call: Duration,
     pub marks: JobMarks,
+    /// Present for an elastic torchrun whose store is on the head.
+    pub torch_rendezvous: Option<TorchRendezvous>,
     torch_port: Option<u16>,
+}
+
+/// The store in which torchrun's agents meet. Ranks read this as JSON.
+#[derive(Debug, PartialEq, Serialize)]
+pub struct TorchRendezvous {
+    host: String,
+    pub port: u16,
+    least_machines: usize,
+    /// An agent that has no answer from the store for so long gives up.
+    pub timeout_s: u64,
 }
 
 /// What launchers tell jobs apart by, in words, where this machine's has it. Jobs that differ in these may still meet
@@ -192,6 +204,7 @@ impl Place {
                 torchrun.rendezvous_id().map(|id| format!("--rdzv-id {id}")),
                 slurm_job.map(|id| format!("Slurm's job {id}")),
             ]),
+            torch_rendezvous: None,
             torch_port,
         };
         let Some(Told { value: machines, source }) = machines else {
@@ -224,8 +237,18 @@ impl Place {
         if source == "$WORLD_SIZE" && named_rank.is_some() {
             logging::notice(&note_on_count);
         }
+        let store_host = torchrun.hints()?.head.map(|told| without_brackets(&told.value)).filter(|host| {
+            torchrun.meets_in_a_store()
+                && !machines.is_fixed()
+                && head.as_ref().is_some_and(|told| without_brackets(&told.value) == *host)
+        });
+        let with_host = |host| {
+            let timeout_s = rendezvous.read_timeout_s()?;
+            anyhow::Ok(TorchRendezvous { host, port: port_in_use, least_machines: machines.min, timeout_s })
+        };
         Ok(Self {
             machines,
+            torch_rendezvous: store_host.map(with_host).transpose()?,
             rank: rank.map(|told| told.value),
             note_on_count: if flags.machines.is_some() {
                 String::new()

@@ -14,6 +14,7 @@ use super::{
 /// Of the static rendezvous, and of c10d.
 pub const DEFAULT_PORTS: [u16; 2] = [29_500, 29_400];
 const DEFAULT_LAST_CALL_S: u64 = 30;
+const DEFAULT_READ_TIMEOUT_S: u64 = 60;
 pub const SYNTAX: Syntax = Syntax {
     name: "torchrun",
     calls: &["torchrun", "torch.distributed.run", "torch.distributed.launch"],
@@ -67,6 +68,11 @@ impl<'a> Torchrun<'a> {
         self.text("rdzv-backend").is_some_and(|backend| backend != "static")
     }
 
+    /// Whether the machines' agents meet in a store that one of them serves.
+    pub fn meets_in_a_store(&self) -> bool {
+        self.text("rdzv-backend").is_some_and(|backend| backend == "c10d")
+    }
+
     /// Jobs that share an endpoint differ in this. The static rendezvous cannot be shared.
     pub fn rendezvous_id(&self) -> Option<String> {
         self.text("rdzv-id").filter(|_| self.assigns_ranks())
@@ -91,8 +97,15 @@ impl RendezvousSettings {
     }
 
     pub fn last_call(&self) -> Result<Duration> {
-        let seconds = Told::parse(self.value("last_call_timeout"), "torchrun's last_call_timeout".into())?;
-        Ok(Duration::from_secs(seconds.map_or(DEFAULT_LAST_CALL_S, |told| told.value)))
+        self.seconds("last_call_timeout", DEFAULT_LAST_CALL_S).map(Duration::from_secs)
+    }
+
+    pub fn read_timeout_s(&self) -> Result<u64> {
+        self.seconds("read_timeout", DEFAULT_READ_TIMEOUT_S)
+    }
+
+    fn seconds(&self, key: &str, default: u64) -> Result<u64> {
+        Ok(Told::parse(self.value(key), format!("torchrun's {key}"))?.map_or(default, |told| told.value))
     }
 
     pub fn is_host(&self) -> bool {

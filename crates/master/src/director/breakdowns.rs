@@ -12,6 +12,9 @@ use super::{Director, callers::WorkerSlot};
 
 /// A worker takes up to 30 s to notice a breakdown, and its `run` looks every 5 s. So the machine is gone within 90 s.
 const LEAVE_AFTER: Duration = Duration::from_secs(50);
+/// A worker that has its slice writes nothing, and so cannot know that its disk is dead too. It is made to write this
+/// long into the count, which leaves it the 30 s that it takes to call a disk hung.
+const TRY_ALL_DISKS_AFTER: Duration = Duration::from_secs(10);
 
 impl Director {
     /// The broken members, if the job waits for them, all else is well, and the rest could hold the corpus.
@@ -40,11 +43,16 @@ impl Director {
         breakdown.filter(|it| it.cause == BreakdownCause::Disk || it.stalls_reads || !is_ready())
     }
 
-    /// Counts the time since the last call against these members, and clears the count of all others.
-    pub fn count_breakdowns(&mut self, now: Time, elapsed: Duration, in_the_way: &[String]) {
+    /// Counts the time since the last call against these members. Any other keeps its count until it is mended, since
+    /// trainers that ask again and again are not waiting in between. Returns whether every disk should now be tried.
+    pub fn count_breakdowns(&mut self, now: Time, elapsed: Duration, in_the_way: &[String]) -> bool {
+        let mut is_time_to_try = false;
         for (name, slot) in &mut self.workers {
-            let before = slot.in_the_way_for;
-            slot.in_the_way_for = in_the_way.binary_search(name).map_or(Duration::ZERO, |_| before + elapsed);
+            let is_broken = slot.report.as_ref().is_some_and(|report| report.breakdown.is_some());
+            let before = if is_broken { slot.in_the_way_for } else { Duration::ZERO };
+            slot.is_in_the_way = in_the_way.binary_search(name).is_ok();
+            slot.in_the_way_for = if slot.is_in_the_way { before + elapsed } else { before };
+            is_time_to_try |= before < TRY_ALL_DISKS_AFTER && slot.in_the_way_for >= TRY_ALL_DISKS_AFTER;
             if before < LEAVE_AFTER && slot.in_the_way_for >= LEAVE_AFTER {
                 self.log.note(
                     &self.state,
@@ -53,11 +61,13 @@ impl Director {
                 );
             }
         }
+        is_time_to_try
     }
 
     /// Why this worker's machine should leave the job, if it should.
     pub fn reason_to_leave(&self, worker: &str) -> Option<String> {
-        let slot = self.workers.get(worker).filter(|slot| slot.in_the_way_for >= LEAVE_AFTER)?;
+        let slot =
+            self.workers.get(worker).filter(|it| it.is_in_the_way && it.in_the_way_for >= LEAVE_AFTER)?;
         let problem = slot.report.as_ref()?.problem.as_ref()?;
         Some(format!("worker {worker} has held the others up for {} s, and {problem}", LEAVE_AFTER.as_secs()))
     }

@@ -67,8 +67,10 @@ pub struct WorkerSlot {
     pub silence: Duration,
     /// When that count last began anew.
     pub silent_since: Time,
-    /// For how long it has been broken without a break, while the others waited and could have done without it.
+    /// For how long in its present breakdown the others have waited, and could have done without it.
     pub in_the_way_for: Duration,
+    /// Whether they do now.
+    pub is_in_the_way: bool,
     /// As [`WorkerInfo::was_turned_away`].
     pub was_turned_away: bool,
     /// As of its last hello.
@@ -187,6 +189,7 @@ impl WorkerSlot {
             silence: Duration::ZERO,
             silent_since: now,
             in_the_way_for: Duration::ZERO,
+            is_in_the_way: false,
             was_turned_away: false,
             course: None,
             is_heir: false,

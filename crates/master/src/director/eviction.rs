@@ -8,7 +8,11 @@ use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use reshuffle_node::{LinkId, Time, master_link::SETTLED_AFTER, names::some_of};
 use reshuffle_plan::Membership;
-use reshuffle_wire::{cadence::Cadence, roster::Roster};
+use reshuffle_wire::{
+    cadence::Cadence,
+    record::JobRecord,
+    roster::{Roster, WorkerState},
+};
 
 use super::{
     Director,
@@ -31,12 +35,28 @@ pub struct Eviction {
     pub is_in_a_lull: bool,
     /// The silences that call for a lull. An eviction is due at their end.
     lull: Range<Duration>,
+    /// The silence of each voter that is no member, in a record that was found uncommitted. Its master may have left them
+    /// out after seconds, and they have no slots here.
+    outgoing_voters: BTreeMap<String, Duration>,
 }
 
 impl Eviction {
     pub fn new(after: Option<Duration>) -> Self {
         let after = after.unwrap_or(Duration::MAX);
-        Self { after, had_quorum: false, is_in_a_lull: false, lull: after..after }
+        Self {
+            after,
+            had_quorum: false,
+            is_in_a_lull: false,
+            lull: after..after,
+            outgoing_voters: BTreeMap::new(),
+        }
+    }
+
+    /// For each new current record.
+    pub(super) fn note_outgoing_voters(&mut self, record: &JobRecord) {
+        let voters = record.earlier_voters.iter().flat_map(|list| list.keys());
+        let outgoing = voters.filter(|name| !record.payload.roster.members.contains(name));
+        self.outgoing_voters = outgoing.map(|name| (name.clone(), Duration::ZERO)).collect();
     }
 
     pub fn is_on(&self) -> bool {
@@ -112,6 +132,12 @@ impl Director {
             for slot in self.workers.values_mut() {
                 slot.silence += elapsed.min(now.saturating_sub(slot.heard_at.max(slot.silent_since)));
             }
+            self.eviction.outgoing_voters.values_mut().for_each(|silence| *silence += elapsed);
+        }
+        for (name, silence) in &mut self.eviction.outgoing_voters {
+            if self.workers.get(name).is_some_and(|slot| slot.is_live(now)) {
+                *silence = Duration::ZERO;
+            }
         }
         let lull = self.lull();
         self.eviction.is_in_a_lull = has_quorum
@@ -133,15 +159,17 @@ impl Director {
         start..start + lasts
     }
 
-    /// Whether each member is present, overdue, or removed from the `proposed` roster by an operator. An eviction that has
+    /// Whether each member and voter is present, overdue, or removed from the `proposed` roster by an operator. An eviction that has
     /// yet to be committed excuses no absence, since the trainers' word is no reason for a late quorum. After this master's
     /// own pause a member may count as live though ballots find it silent, so the council says who is present.
     pub fn are_the_absent_overdue(&self, now: Time, proposed: &Roster, council: &Council) -> bool {
-        self.members().all(|(name, slot)| {
-            slot.is_live(now) && council.is_present(name)
-                || self.eviction.is_overdue(now, slot)
-                || !proposed.members.contains(name) && !proposed.is_evicted(name)
-        })
+        let is_removed = |name: &str| {
+            proposed.workers().get(name).is_some_and(|it| matches!(it.state, WorkerState::Removed(_)))
+        };
+        let is_excused = |name: &str| self.hears(now, name) && council.is_present(name) || is_removed(name);
+        let mut outgoing = self.eviction.outgoing_voters.iter();
+        self.members().all(|(name, slot)| is_excused(name) || self.eviction.is_overdue(now, slot))
+            && outgoing.all(|(name, silence)| is_excused(name) || *silence >= self.eviction.lull.end)
     }
 
     /// The members whose waiting trainers name one membership, if that is exactly those members. Each of the others

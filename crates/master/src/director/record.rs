@@ -53,6 +53,7 @@ impl Director {
             (self.log.epochs, self.log.course) = Default::default();
         }
         self.set_link_for(&record.payload.spec);
+        self.eviction.note_outgoing_voters(record);
         let (old, new) =
             (mem::replace(&mut self.state.roster, record.payload.roster.clone()), &record.payload.roster);
         if (old.version, &old.members) != (new.version, &new.members) {
@@ -89,6 +90,7 @@ impl Director {
     ) {
         let (decided, old) = (&record.payload, self.job.replace(Founded::of(record)));
         self.set_link_for(&decided.spec);
+        self.eviction.note_outgoing_voters(record);
         let is_other_run = old.is_some_and(|old| old.run != record.run);
         if is_other_run {
             (self.log.epochs, self.log.proposed, self.log.unsettled, self.log.course) = Default::default();

@@ -326,7 +326,11 @@ impl BallotWatch {
             true => !self.setting.overdue.contains(*name),
             false => self.setting.awaited.contains(*name) && members.contains(name),
         };
-        turnout.awaited = shown.names().iter().filter(is_awaited).cloned().collect();
+        // A master that has found an open eviction no longer shows that member, which is still a voter.
+        let lately =
+            records.line(base.number).take(open + 1).flat_map(|it| it.record.payload.roster.members.names());
+        let evicted = lately.filter(|name| proposal.payload.roster.is_evicted(name));
+        turnout.awaited = shown.names().iter().chain(evicted).filter(is_awaited).cloned().collect();
         turnout.has_etcd = self.has_etcd;
         let lacks_quorum =
             || format!("promise 1: {master} has no quorum for {:?}, with {turnout:?}", proposal.number);

@@ -1,0 +1,39 @@
+# A torchrun that was away
+
+## The problem
+
+Long churn left two faults whose cause was another machine's torchrun, and not the job. A displaced machine that woke joined the next process group before it was killed. And after a cut of about a minute, the others stood for 40 to 56 s.
+[The rig](../tests/churn/__main__.py) that was then added to the project showed worse at its first try: **a cut of 75 s ended the launch on all machines.**
+
+torchrun's *agent*, the process that starts the ranks, asks the store on the head every second. In a cut, TCP tries again after 0.2 s, and doubles that: at about 26, 52 and 104 s. The agent gives up after `read_timeout`, which is 60 s.
+It then **closes the rendezvous for everybody**, and waits another 60 s for that request. If the cut heals meanwhile, the request arrives, and each other agent ends at its next restart. Until then the machine's worker is heard, so the others' trainers wait for it.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Evict a member that is heard, if trainers leave it out | Not built. [A launch adds it back](the-trainers-word.md), and the rendezvous would still be closed. |
+| Stop the worker until its torchrun has new ranks | Not built. It ends the stall, but loses the machine, and the rendezvous too. |
+| Kill a displaced machine's command when the head says so | That was the state before. The word can come seconds after the agent has found its store. |
+| Pause all of the command, as the fence does | Not built. Ranks would stand still in an outage of the master that they outlast today. |
+| Hold only the agent while the machine may have lost its place, and start it again after a long cut | Chosen. |
+
+A machine that has heard neither the head nor a master for 10 s, by a clock that runs during a pause, stops its agent. The head gives no place away before 12 s. The agent goes on once the head has been heard for a whole second:
+one word is not enough, since words from before a pause are read just after it. A held agent can neither join nor close anything.
+
+While it is held, `run` dials the store. If that was out of reach for 50 s, the agent's own connection would not recover in time, so the command is killed and started again once the head answers. The new agent joins like any newcomer, which uses up nobody's restarts.
+After 120 s the command is killed for good, which is when torchrun would have ended. Otherwise the loss of the head would have kept every machine for `--launch-timeout`.
+
+To restart only once the masters say that the others have gone on was the first idea. But that word can come after a freed agent has joined, and to kill it then leaves a dead member in the next group.
+
+## What it gains
+
+FIGURES
+
+## What is left
+
+- A machine that was frozen whole wakes its agent some tens of milliseconds before `run` can stop it. If it was frozen inside a rendezvous, that is enough to join. No process can prevent this on its own machine.
+- The hold needs `--rdzv-backend c10d` on torchrun's own line, with the store on the head. With another rendezvous, `run` cannot tell the head's loss from a cut.
+- A cut of 26 to 50 s delays that agent until 52 s. That holds the others up only if they restart meanwhile.
+
+The simulation has no `run` and no torchrun. The rule is tested apart from any clock in `agent_guard.rs`, and on real processes in `tests/test_churn.py`.

@@ -1,0 +1,56 @@
+"""The rig of tests/churn: its judge, and real torchrun under the hardest of its faults."""
+
+import pytest
+
+from churn import judge
+from churn.__main__ import main
+
+CHECKSUMS = {"a": 1, "b": 2}
+
+
+def record(*steps, padding=()):
+    """Each step is (epoch, keys), and builds on the one before."""
+    events = [{"kind": "padding", "group": "g", "epoch": 0, "keys": padding}]
+    for number, (epoch, keys) in enumerate(steps, 1):
+        samples = [(key, CHECKSUMS.get(key)) for key in keys]
+        place = {"id": number, "parent": number - 1, "epoch": epoch}
+        events.append({"kind": "step", "group": "g", "samples": samples, **place})
+    return events
+
+
+@pytest.mark.parametrize(
+    ("events", "breach"),
+    [
+        (record((0, "a"), (0, "b"), (1, "b")), None),
+        (record((0, "ab"), (0, "b"), padding="b"), None),
+        (record((0, "ab"), (0, "a"), padding="b"), "epoch 0 repeated 1 samples, such as a"),
+        (record((0, "a"), (1, "ab")), "epoch 0 lacks 1 samples, such as b"),
+        (record((0, "ab"), (2, "ab")), "epoch 2 followed epoch 0"),
+    ],
+)
+def test_the_judge_wants_each_sample_once_an_epoch(events, breach):
+    assert list(judge.breaches(events, CHECKSUMS)) == ([breach] if breach else [])
+
+
+def test_the_judge_sees_wrong_bytes_and_forgets_a_step_that_was_never_saved():
+    events = record((0, "a"), (0, "b"), (0, "b"))
+    events[-1]["parent"] = 1
+    assert list(judge.breaches(events, CHECKSUMS)) == []
+    assert list(judge.breaches(events, CHECKSUMS | {"a": 3})) == ["a had wrong bytes in epoch 0"]
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "--seed 1 --minutes 1",
+        "--faults cut:75",
+        "--faults displace:0",
+        "--faults kill --in-the-fill --max-restarts 0 --pass-epochs 8",
+        "--faults power_loss --in-the-fill --group-timeout-s 1800 --pass-epochs 8",
+    ],
+)
+def test_an_elastic_torchrun_goes_on_and_commits_each_sample_once(arguments):
+    """A wait for `--evict-after` would be a stall of 600 s."""
+    assert main([*arguments.split(), "--stall-limit-s", "120"]) == []
