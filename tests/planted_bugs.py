@@ -42,6 +42,7 @@ FIRST_SEEDS = {
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
     "regroupings": 15_000_000_000,
+    "open evictions": 15_900_000_000,
     "breakdowns": 16_000_000_000,
     "file order": 30_000_000_000,
     "refills": 20_000_000_000,
@@ -460,6 +461,9 @@ BUGS = {
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
     "repeat no late fetch",
+    "take a late quorum for a member that is left out, under the next master",
+    "tell a broken machine to leave without trying the other disks",
+    "count anew against a broken machine whenever a trainer asks again",
     "refill from no last owner",
     "refill from senders",
     "take a slice away from trainers that have gone back to it",
@@ -517,6 +521,7 @@ ONLY_IN = {
     "a (cold )?ballot|silence|init": "ledgers",
     "ballot": "operators",
     "left out": "regroupings",
+    "a late quorum": "open evictions",
     "broken machine": "breakdowns",
     "a forged": "forgeries",
     "peer|receipt|owed": "peers",

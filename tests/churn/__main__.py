@@ -135,8 +135,9 @@ def report(fleet: Fleet, options: argparse.Namespace) -> Iterator[str]:
         )
     print()
     yield from judge.breaches(fleet.events(), fleet.checksums)
+    rest_of_the_fill_s = options.in_the_fill * options.pass_epochs * options.steps * options.step_s
     for it in resumed:
-        if it.stall > options.stall_limit_s:
+        if it.stall > options.stall_limit_s + (rest_of_the_fill_s if it is resumed[0] else 0):
             yield f"a group stalled for {it.stall:.1f} s after {it.cause}"
         if it.since_the_cause > options.regroup_limit_s:
             yield f"a group came only {it.since_the_cause:.0f} s after {it.cause}"

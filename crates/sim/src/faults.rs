@@ -81,6 +81,8 @@ pub enum Fault {
     Amnesia,
     /// Trainers make a new process group without some machines. Only in jobs that are aimed at it.
     Regroup,
+    /// The same, and every master and worker restarts as the eviction is proposed. Only in jobs that are aimed at it.
+    RegroupAndRestart,
     /// Workers cannot write, or reach only the masters, for minutes. Only in jobs that are aimed at it.
     Breakdown,
 }
@@ -108,6 +110,7 @@ pub enum Repair {
     StaleLaunches,
     Force(Host),
     Regrouping,
+    RestartAll,
 }
 
 /// The faults so far, and what later ones need to know of the past.

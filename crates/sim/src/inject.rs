@@ -129,7 +129,7 @@ impl World {
             Fault::ForcedSplit => self.split_by_force(lasts),
             Fault::Amnesia => self.make_many_forget()?,
             Fault::Breakdown => self.break_down(lasts),
-            Fault::Regroup => self.regroup(lasts)?,
+            Fault::Regroup | Fault::RegroupAndRestart => self.regroup(lasts)?,
             Fault::CorpusOutage => {
                 self.scenario.corpus.fail_every(self.random.scale(1..64));
                 self.repair_after(lasts, Repair::Corpus);
@@ -171,6 +171,7 @@ impl World {
             Repair::StaleLaunches => self.end_stale_launches(),
             Repair::Force(master) => self.force(master),
             Repair::Regrouping => self.end_regrouping()?,
+            Repair::RestartAll => self.restart_masters_and_survivors(),
             Repair::Corpus => self.scenario.corpus.fail_every(0),
             Repair::StepDown(master) if self.leader != Some(master) => {
                 self.stop(master, Duration::ZERO, true)

@@ -29,6 +29,7 @@ pub struct Regrouping {
     left_out: Vec<String>,
     /// Nothing stands in the way of their eviction.
     must_be_evicted: bool,
+    has_restarted_all: bool,
 }
 
 impl Scenario {
@@ -59,6 +60,14 @@ impl Scenario {
         scenario.maybe_start_early(random);
         if random.one_in(3) {
             scenario.add_validation(random);
+        }
+        scenario
+    }
+
+    pub fn open_evictions(random: &mut Random) -> Self {
+        let mut scenario = Self::regroupings(random);
+        for fault in scenario.faults.iter_mut().filter(|fault| **fault == Fault::Regroup) {
+            *fault = Fault::RegroupAndRestart;
         }
         scenario
     }
@@ -109,9 +118,34 @@ impl World {
             is_calm && has_majority && is_long && is_unanimous && !stays_well && !survivors_restart;
         launcher.regroup(group, named_by, self.random.one_in(2));
         drop(launcher);
-        self.injection.regrouping = Some(Regrouping { left_out, must_be_evicted });
+        self.injection.regrouping = Some(Regrouping { left_out, must_be_evicted, has_restarted_all: false });
         self.repair_after(lasts, Repair::Regrouping);
         Ok(())
+    }
+
+    /// Once in a regrouping, as soon as a ledger has saved the proposal to evict.
+    pub fn restart_all_if_evicting(&mut self) {
+        let is_aimed_at_it =
+            self.scenario.faults.contains(&Fault::RegroupAndRestart) && !self.injection.is_over;
+        let regrouping = self.injection.regrouping.as_mut();
+        let Some(regrouping) = regrouping.filter(|it| is_aimed_at_it && !it.has_restarted_all) else {
+            return;
+        };
+        let mut records = self.ledger_stores.iter().filter_map(|store| store.saved.as_ref()?.holder.record());
+        if records.any(|it| !it.is_committed && it.payload.roster.is_evicted(&regrouping.left_out[0])) {
+            mark!("masters and workers restart during an early eviction");
+            regrouping.has_restarted_all = true;
+            self.repair_after(Duration::ZERO, Repair::RestartAll);
+        }
+    }
+
+    pub fn restart_masters_and_survivors(&mut self) {
+        let left_out = self.injection.regrouping.as_ref().map_or(Vec::new(), |it| it.left_out.clone());
+        let survivors =
+            (0..self.folders.len()).map(Host::Worker).filter(|it| !left_out.contains(&it.to_string()));
+        for host in (0..self.scenario.masters).map(Host::Master).chain(survivors) {
+            self.stop(host, RESTART_AFTER, true);
+        }
     }
 
     fn lose(&mut self, host: Host, lasts: Duration) -> Verdict {
@@ -130,7 +164,8 @@ impl World {
 
     /// The machines are back, and are added again, as a launch would do.
     pub fn end_regrouping(&mut self) -> Verdict {
-        let Regrouping { left_out, must_be_evicted } = self.injection.regrouping.take().unwrap_or_default();
+        let Regrouping { left_out, must_be_evicted, .. } =
+            self.injection.regrouping.take().unwrap_or_default();
         self.injection.regrouped_at = self.now;
         let still_waits = self.launcher.borrow_mut().group.take().is_some();
         ensure!(

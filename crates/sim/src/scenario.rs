@@ -67,6 +67,8 @@ pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
 
 /// From here on, trainers keep making new process groups without some machines.
 pub const FIRST_REGROUPING_SEED: u64 = 15_000_000_000;
+/// From here on, the next master finds each such eviction open, and has no warm quorum.
+pub const FIRST_OPEN_EVICTION_SEED: u64 = 15_900_000_000;
 
 /// From here on, workers that still answer their master can do no work for minutes.
 pub const FIRST_BREAKDOWN_SEED: u64 = 16_000_000_000;
@@ -186,6 +188,7 @@ impl Scenario {
             FIRST_SLOW_SENDER_SEED.. => return Self::slow_sender(random),
             FIRST_REFILL_SEED.. => return Self::one_loss(random),
             FIRST_BREAKDOWN_SEED.. => return Self::breakdowns(random),
+            FIRST_OPEN_EVICTION_SEED.. => return Self::open_evictions(random),
             FIRST_REGROUPING_SEED.. => return Self::regroupings(random),
             FIRST_BACKUP_SEED.. => return Self::backups(random),
             FIRST_VARIED_FORK_SEED.. => return Self::varied_forks(random),

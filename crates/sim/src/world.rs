@@ -380,6 +380,7 @@ impl World {
         self.judge.sent(self.now, end, &body).inspect_err(|_| self.trace.unsent(self.now, end, &body))?;
         self.injection.overhear(end, &body);
         self.cut_off_if_releasing(end, &body);
+        self.restart_all_if_evicting();
         self.delay_a_slow_owner(end, body.len());
         if let Some(body) = self.as_a_bad_peer_sends(end, body) {
             self.transmit(end.other(), Packet::Message(body));

@@ -2,10 +2,10 @@ use rayon::prelude::*;
 use reshuffle_sim::{
     FIRST_BACKUP_SEED, FIRST_BREAKDOWN_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED,
     FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,
-    FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED,
-    FIRST_REFILL_SEED, FIRST_REGROUPING_SEED, FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED,
-    FIRST_SLOW_OWNER_SEED, FIRST_SLOW_SENDER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED,
-    FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, limits, run, sweep,
+    FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPEN_EVICTION_SEED, FIRST_OPERATOR_SEED,
+    FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REFILL_SEED, FIRST_REGROUPING_SEED, FIRST_REPLACEMENT_SEED,
+    FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_SLOW_SENDER_SEED, FIRST_STALL_SEED,
+    FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, limits, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -95,6 +95,13 @@ fn the_promises_hold_while_ledgers_and_workers_lose_what_they_have_saved() {
 #[test]
 fn a_job_goes_on_after_every_copy_of_its_record_is_lost_and_backups_are_put_back() {
     assert!(faults_of_passing(FIRST_BACKUP_SEED..FIRST_BACKUP_SEED + 50).contains(&Fault::LoseEverything));
+}
+
+#[test]
+fn the_next_master_does_not_complete_an_early_eviction_by_a_late_quorum() {
+    let swept = sweep(FIRST_OPEN_EVICTION_SEED..FIRST_OPEN_EVICTION_SEED + 20);
+    assert_eq!(swept.failures, Default::default());
+    assert!(swept.total.marks.contains("masters and workers restart during an early eviction"));
 }
 
 #[test]
