@@ -55,3 +55,5 @@ The count now only stands still, and is cleared when the worker is mended. A mac
 **16240000286: a machine was told though four of seven disks were dead.** Two of those workers had their slices, wrote nothing, and so reported nothing. Ten seconds into the count the master now begins its ballot anew.
 Each worker must save its promise, so a dead disk shows at once, and a hung one 30 s later, still before anybody is told. A probe on a timer in each worker was the alternative, but it would write in every healthy job.
 A disk that dies after that try is not known, as with any fault that comes later.
+
+Each of the two has a planted bug, which its own seed catches, and none of the first 60 seeds.

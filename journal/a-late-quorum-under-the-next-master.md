@@ -17,4 +17,5 @@ With four workers, one lost and three restarted, the next master passed a late q
 
 **The cost.** The record does not say whether an open eviction was early. So an ordinary one, left open as most workers restart, waits for `--evict-after` once more.
 
-**Checks.** `an_open_eviction_that_the_next_master_finds_does_not_bring_a_late_quorum_forward` failed before. The judge now awaits whoever was a member anywhere in the open line. Each of the two holes has a planted bug. PLANTED
+**Checks.** `an_open_eviction_that_the_next_master_finds_does_not_bring_a_late_quorum_forward` failed before. The judge now awaits whoever was a member anywhere in the open line. No seed had met this case, so those from 15,900,000,000 restart every master and worker as the eviction is proposed. 500 pass.
+Of 100, 17 catch the code as it was before this fix, and 18 the hole that `ecd9039a` closed. Both are planted bugs. The limit of 1,024 names has no test.

@@ -45,7 +45,7 @@ The first column is what the same failures cost in mid-epoch.
 
 ## What it does not cover
 
-- With PyTorch's default timeouts, a silent cut still costs `--evict-after`. Anything shorter would be a guess.
+- With PyTorch's default timeouts, a silent cut still cost `--evict-after`, until [the change below](#a-restart-that-torchrun-does-not-count).
 - Nobody tells of a head that is killed or cut off, or of workers that were started without `run`.
 
 ## How it is checked

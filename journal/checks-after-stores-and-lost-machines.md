@@ -13,7 +13,7 @@ From torch's new group to the first commit, the median was 0.6 s and the 90th pe
 |---|---|
 | The leading master was lost before the first release. | Fixed. |
 | A displaced machine woke, and its torchrun joined the next group. | Its command is killed at once, which narrows the race. |
-| A cut of about a minute healed, and that machine's torchrun was still stuck. | [Open](the-trainers-word.md): 40 to 56 s. |
+| A cut of about a minute healed, and that machine's torchrun was still stuck. | 40 to 56 s. [Since fixed](a-torchrun-that-was-away.md), as is the row above. |
 
 The commonest cause of a relaunch was another: a replacement takes over a sender, but not a master, so the third loss of a master's machine ends a launch with three.
 
@@ -42,8 +42,8 @@ had joined the group, 39 s with most machines cut off, and 10 s after a partitio
 At `5f4f87d0`, 500 new seeds of each kind ran from the offset 240000000. Two failed.
 
 - **15240000301 showed a loosened quorum.** An eviction on the trainers' word was left open as two voters were wiped. The ballot that repeated it passed by a late quorum after 3.6 s of silence, and not after `--evict-after`. No record was lost.
-  The first rule had asked for the wait only in the ballot that *proposes* an early eviction. Now no ballot counts a member as excused while its eviction is uncommitted, which is simpler, and is how the judge states it.
-- **16240000286** told a machine to leave though four of seven disks were dead. Two of those workers had their slices, and had not noticed. That is a known issue.
+  The first rule had asked for the wait only in the ballot that *proposes* an early eviction. Now no ballot counts a member as excused while its eviction is uncommitted, which is simpler, and is how the judge states it. [It left one way open](a-late-quorum-under-the-next-master.md).
+- **16240000286** told a machine to leave though four of seven disks were dead. Two of those workers had their slices, and had not noticed. That is [since fixed](a-broken-machine-leaves.md#two-seeds-that-a-later-sweep-found).
 
 ## Threads and views
 

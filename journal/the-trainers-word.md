@@ -45,7 +45,7 @@ Under 0.4.0 the first row had its group after 45.9 s, and its batch 554.5 s late
 
 Ranks that wait in `set_epoch` make no collective call, so they do not notice a loss, and go on naming the lost machine. `run` now [tells them](a-loss-while-all-ranks-wait.md).
 
-A machine that comes back from a cut of about a minute is heard again, or is added back, while its torchrun is still stuck on the store. A tester saw the others stand 40 to 56 s for that. It is open: only the removal of a member that is heard would end it.
+A machine that comes back from a cut of about a minute is heard again, or is added back, while its torchrun is still stuck on the store. A tester saw the others stand 40 to 56 s for that. `run` now [starts that torchrun again](a-torchrun-that-was-away.md).
 
 A tester also found that a master which took over before the first release evicted nobody early, since it knew of no member that had started. It now goes by the record's voters.
 

@@ -461,9 +461,6 @@ BUGS = {
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
     "repeat no late fetch",
-    "take a late quorum for a member that is left out, under the next master",
-    "tell a broken machine to leave without trying the other disks",
-    "count anew against a broken machine whenever a trainer asks again",
     "refill from no last owner",
     "refill from senders",
     "take a slice away from trainers that have gone back to it",
