@@ -3,11 +3,12 @@
     make churn ARGS='--seed 7 --minutes 60'
     make churn ARGS='--faults cut:55 kill -- --masters 3 --senders 3'
 
-Each machine has a network namespace, from which nothing leads out. Flags after `--` go to `reshuffle run`, which
-otherwise has its default settings and a capped link. A fault takes about a minute, most of which torchrun waits.
+Each machine has a network namespace, from which nothing leads out. Flags after `--` go to `reshuffle run`,
+which otherwise has its default settings and a capped link. A fault takes about a minute, most of which
+torchrun waits.
 
-It fails unless each sample is committed once an epoch with the right bytes, the launch ends only with its head, and
-no process group is late or stalls. Then it keeps its folder, with each machine's log.
+It fails unless each sample is committed once an epoch with the right bytes, the launch ends only with its
+head, and no process group is late or stalls. If it fails, it keeps its folder, with each machine's log.
 """
 
 import argparse
