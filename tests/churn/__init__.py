@@ -1,1 +1,1 @@
-"""An elastic launch under real torchrun, whose machines fail at random. `python -m churn --help` says more."""
+"""An elastic launch under real torchrun, whose machines fail at random. See `python -m churn --help`."""

@@ -34,7 +34,7 @@ class Rendezvous:
         return cls(**json.loads(told)) if told and "TORCHELASTIC_RUN_ID" in os.environ else None
 
     def ask_for_a_new_group(self) -> None:
-        """Call it until torchrun ends this rank. If it fails, as with another layout of the state, nothing changes."""
+        """Call it until torchrun ends this rank. If it fails, the rank merely waits on."""
         global _asked_at
         if os.environ.get("LOCAL_RANK") == "0" and time.monotonic() >= _asked_at + ASK_EVERY_S:
             with suppress(Exception):
@@ -52,7 +52,7 @@ class Rendezvous:
         # This machine's torchrun unpickles the same bytes every second.
         state, token = pickle.loads(found[0]), found[1]
         if state.complete and not state.wait_list:
-            # With the oldest heartbeat, the entry is forgotten no later than the lost machine, if that is still listed.
+            # With the oldest heartbeat, the entry does not outlast a lost machine that is still listed.
             oldest, heartbeat = min(state.last_heartbeats.items(), key=lambda it: it[1])
             nobody = dataclasses.replace(oldest, local_id=-1)
             state.wait_list.add(nobody)
