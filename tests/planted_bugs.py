@@ -42,6 +42,7 @@ FIRST_SEEDS = {
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
     "regroupings": 15_000_000_000,
+    "open evictions": 15_900_000_000,
     "breakdowns": 16_000_000_000,
     "file order": 30_000_000_000,
     "refills": 20_000_000_000,
@@ -51,6 +52,7 @@ FIRST_SEEDS = {
     "mixtures between peers": 202_000_000_000,
     "changes of the corpus": 400_000_000_000,
     "changes behind cuts": 413_000_000_000,
+    "mixes": 600_500_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow senders": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
@@ -96,6 +98,16 @@ BUGS = {
             "let most = policy.plan.budget_bytes().min(",
             "let most = (policy.plan.budget_bytes() << u32::from(policy.plan.has_xors())).min(",
         ),
+    ],
+    "take a source's place in its rows from the present mix alone": [
+        (
+            "plan/src/grid/schedule.rs",
+            "self.of_source.rows_before(epoch) +",
+            "u128::from(self.of_source.rows_in(epoch)) * u128::from(epoch) +",
+        )
+    ],
+    "keep a release that was made under another mix": [
+        ("master/src/roster.rs", "it.additions(), it.schedule())", "it.additions())")
     ],
     "resume a step too early": [
         ("plan/src/grid/table.rs", "if step >= from_step", "if step + 1 >= from_step")
@@ -268,7 +280,10 @@ BUGS = {
         (EVICTION, "slot.incarnation.is_some()", "slot.incarnation.is_some() || true"),
     ],
     "take a late quorum for a member that is left out": [
-        (EVICTION, " && !proposed.is_evicted(name)", ""),
+        (EVICTION, "WorkerState::Removed(_)", "WorkerState::Removed(_) | WorkerState::Evicted(_)"),
+    ],
+    "take a late quorum for a member that is left out, under the next master": [
+        (EVICTION, "*silence >= self.eviction.lull.end", "*silence >= Duration::ZERO"),
     ],
     "wait for a member that is left out by trainers that validate first": [
         (
@@ -280,6 +295,10 @@ BUGS = {
     "tell a broken machine to leave that the job cannot spare": [
         (BREAKDOWNS, "&& can_do_without() {", "&& (can_do_without() || true) {"),
         ("master/src/motions.rs", "has_warm_quorum_without(&names)", "has_warm_quorum_without(&[])"),
+    ],
+    "tell a broken machine to leave without trying the other disks": [(BREAKDOWNS, "from_secs(10)", "MAX")],
+    "count anew against a broken machine whenever a trainer asks again": [
+        (BREAKDOWNS, "{ before + elapsed } else { before }", "{ before + elapsed } else { Duration::ZERO }"),
     ],
     "tell a broken machine to leave at once": [(BREAKDOWNS, "from_secs(50)", "from_secs(5)")],
     "wait for a broken machine for ever": [
@@ -452,6 +471,8 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    "take a source's place in its rows from the present mix alone",
+    "keep a release that was made under another mix",
     "repeat no late fetch",
     "refill from no last owner",
     "refill from senders",
@@ -494,6 +515,7 @@ FOR_THE_SIMULATION_ONLY = {
 }
 # A bug whose name matches is looked for only in that kind of job, since the others never run its code.
 ONLY_IN = {
+    r"\bmix\b": "mixes",
     "late fetch": "slow senders",
     "refill": "refills",
     "a stored XOR": "damage with readers",
@@ -510,6 +532,7 @@ ONLY_IN = {
     "a (cold )?ballot|silence|init": "ledgers",
     "ballot": "operators",
     "left out": "regroupings",
+    "a late quorum": "open evictions",
     "broken machine": "breakdowns",
     "a forged": "forgeries",
     "peer|receipt|owed": "peers",

@@ -10,6 +10,7 @@
 //! | `placeholder` | answering `status` until the master runs |
 //! | `earlier`, `etcd`, `replace` | whether an earlier launch could go on beside this one |
 //! | `fence`, `pause` | with etcd, whether the command may run, or a later launch may have begun |
+//! | `agent_guard` | whether an elastic torchrun may act, or this machine may have lost its place |
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | the settings of its nodes |
 //! | `room`, `store_warning` | the disk that its worker may need, which mirrors must leave, and the warning if they do not fit |
@@ -20,6 +21,7 @@
 //!
 //! What a launch means to the job is in the master's own module of that name.
 
+mod agent_guard;
 mod earlier;
 mod etcd;
 mod fence;
@@ -228,7 +230,7 @@ impl Launch {
             start.follows.first().filter(|_| start.roles.has(NodeKind::Master)).unwrap_or(&start.launch);
         let Some((spec, last)) = self.folder.last_epoch(*since) else { return };
         let next = last.saturating_add(1);
-        if spec.grid.is_some_and(|grid| is_of_use(&grid, next)) {
+        if spec.grid.is_some_and(|grid| grid.schedule.is_none() && is_of_use(&grid, next)) {
             logging::notice(&format!(
                 "a job with another --order-seed begins where these disks stand if it has --epoch-offset {next}"
             ));
