@@ -5,3 +5,106 @@
 One machine cannot answer it, since its workers share one disk, one page cache and no network: when 240 machines, whose slices do not fit in their
 memory, shuffle and read samples of about 1 MB, how far is the period from what their network, disks and processors allow? Is the rest spent
 working, waiting, or on the last few machines?
+
+## The job, and how it is counted
+
+**The reference job's 18 TB do not fit:** the machines that we could borrow have 24 GB of disk each. What ran is 1.44 TB, in slices of 6 GB, of which a worker keeps three.
+There were 240 AMD EPYC virtual machines of 2 cores and 8 GB, and one of 4 cores for the master. A file of 3.8 GB in `/dev/shm` left each under 4 GB of page cache.
+Every fourth machine also ran a sender. Their network runs through a tunnel in user space, which uses their cores, and their speeds differ by more than a factor of two.
+
+```sh
+python -m benchmarks.machines --me HOST --job NAME --dir D --observer a --masters a --senders ... --hosts ... --credentials K \
+    --corpus synthetic:samples=1440000,size=1000000,sigma=0.5,manifest=computed --transport peers --checksums --bare-s 10 --epochs 4
+```
+
+That command prints the tables. Each trainer reads its whole slice, with the client's check of every hash, while the next slice is being copied. Nothing is indexed, and no store is read.
+
+- **The limit** comes from bare loops that all machines run at once, just before the job: TCP to and from eight others, direct writes and reads, and BLAKE3. A later epoch must take a slice in and send one out,
+  write one, read one and hash two. The limit is the longest of the network's, the disk's and the cores' time for that, on the mean machine. It leaves out TLS. Epoch 0's is the corpus over what the senders' machines sent in a bare loop.
+- **Phases** are the master's view, asked five times a second. A machine is *done* once it holds its slice and its trainer has asked for it.
+- **Shares** are from `/proc`, once a second: the CPU time of each process and thread, and the machine's idle time, split by what its worker lacked just then. A process's system time cannot be split between sockets and files.
+
+## The first table
+
+One run, at the commit that added the tables. Later epochs have the median of three. All 5,760,000 samples were right.
+
+| the limit | bare rate: median, slowest | mean machine, s | slowest machine, s |
+| --- | --- | --- | --- |
+| network, each way at once | 219, 66 MB/s | 27.0 | 91.2 |
+| disk, a write and a read | 1,804, 608 MB/s | 3.4 | 9.9 |
+| CPU, for those and two hashes | 299, 174 MB/s | 20.0 | 34.5 |
+| network, from the senders or relays | 135, 36 MB/s | 47.6 | 165.2 |
+| **epoch 0 took** | 191.6 s | **4.03 times the limit** |  |
+| **later epochs took** | 78.1, 80.2, 74.4 s | **2.89 times the limit** |  |
+
+| seconds until | epoch 0: half | 90% | last | later epochs: half | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- |
+| start: the worker has joined | 0.5 | 0.5 | 0.5 |  |  |  |
+| plan | 1.0 | 1.2 | 1.2 | 0.2 | 0.2 | 0.2 |
+| the slice has come | 189.8 | 191.6 | 191.6 | 56.9 | 63.9 | 78.1 |
+| synced and read back | 189.8 | 191.6 | 191.6 | 56.9 | 63.9 | 78.1 |
+| the trainer has read the slice before, and asks | 0.7 | 1.0 | 2.0 | 23.1 | 38.3 | 50.7 |
+| release: the trainer has the slice | 191.7 | 191.7 | 191.7 | 78.2 | 78.2 | 78.2 |
+
+| single requests | count | typical, ms | slowest 1%, ms | slowest, ms |
+| --- | --- | --- | --- | --- |
+| dialling a peer, until it greets | 462,037 | 52.6 | 210.2 | 1,296.8 |
+| a request to a peer, of about 1 MB | 5,070,135 | 62.5 | 353.6 | 3,363.6 |
+| a trainer's read, of about 1 MB | 5,760,000 | 0.7 | 40.5 | 458.5 |
+
+| until 90% are done, the workers' machines | epoch 0 | later epochs |
+| --- | --- | --- |
+| computing: worker, % of cores | 2 | 6 |
+| computing: trainer, % of cores | 0 | 2 |
+| computing: sender, % of cores | 2 | 0 |
+| sending and disk: worker's system calls, % of cores | 1 | 11 |
+| sending and disk: sender's system calls, % of cores | 1 | 0 |
+| sending: interrupts, and other programs such as a tunnel, % of cores | 12 | 27 |
+| disk: trainer's system calls, % of cores | 0 | 6 |
+| sending and disk: the kernel's threads, % of cores | 5 | 14 |
+| waiting for a core that the host withholds, % of cores | 6 | 14 |
+| waiting for samples to come, % of cores | 69 | 10 |
+| waiting for other machines, when done, % of cores | 1 | 9 |
+| (the worker's threads `event loop`, % of cores) | 2 | 4 |
+| (the worker's threads `disk`, % of cores) | 1 | 10 |
+| (the worker's threads `socket`, % of cores) | 0 | 3 |
+| (some task stalled on cpu, % of the time) | 19 | 69 |
+| (some task stalled on io, % of the time) | 0 | 3 |
+| (some task stalled on memory, % of the time) | 0 | 8 |
+| (the disk had requests, % of the time) | 3 | 25 |
+| (received, MB/s) | 31 | 93 |
+| (sent, MB/s) | 32 | 93 |
+| (read, MB/s) | 0 | 249 |
+| (written, MB/s) | 32 | 93 |
+
+| epoch | worker | done, s | last step | CPU a byte | bytes | busy, stolen, disk wait in the tail, % | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | w206 | 191.6 | samples to come | 1.07 of the median's | 1.00 | 12, 3, 0 | waiting for senders: 27% of the last bytes left machine 201 |
+| 0 | w125 | 191.6 | samples to come | 1.01 of the median's | 1.00 | 6, 1, 0 | waiting for senders: 33% of the last bytes left machine 201 |
+| 0 | w137 | 191.6 | samples to come | 1.19 of the median's | 0.99 | 7, 0, 0 | waiting for senders: 33% of the last bytes left machine 201 |
+| 1 | w95 | 78.1 | samples to come | 1.23 of the median's | 1.00 | 51, 28, 1 | a slower machine |
+| 1 | w136 | 71.6 | samples to come | 1.05 of the median's | 0.86 | 36, 54, 0 | a slower machine |
+| 1 | w83 | 70.8 | samples to come | 1.37 of the median's | 0.91 | 74, 14, 0 | a slower machine |
+| 2 | w95 | 80.2 | samples to come | 1.16 of the median's | 1.00 | 43, 34, 0 | a slower machine |
+| 2 | w170 | 75.2 | samples to come | 1.28 of the median's | 0.59 | 31, 57, 0 | a slower machine |
+| 2 | w40 | 67.2 | samples to come | 1.03 of the median's | 1.00 | 42, 46, 0 | a slower machine |
+| 3 | w95 | 74.4 | samples to come | 1.09 of the median's | 1.00 | 54, 24, 1 | a slower machine |
+| 3 | w136 | 72.8 | samples to come | 1.29 of the median's | 0.67 | 38, 52, 0 | a slower machine |
+| 3 | w232 | 68.7 | samples to come | 1.70 of the median's | 0.73 | 75, 18, 0 | a slower machine |
+
+What it shows:
+
+1. **Epoch 0 is all tail, and the tail is the senders'.** The typical sender had ended after 85 s, and the last after 191, while workers stood idle for 69% of the time.
+   A sender may have 24 chunks in hand, and a stream has 1,024. So with over 42 senders the master dealt all of it in equal parts at the start, and the slowest machine set the time.
+2. **Later epochs are bound by the cores.** Until 90% are done, they are busy or withheld for 80% of the time. The worker takes 17 points of that, the trainer 8, and the tunnel with the kernel's threads 41.
+3. **Their tail is 14 s of 78,** on machines that are slower, or from which the host takes a third to a half of the time. The last one served its whole slice to others meanwhile.
+4. **Callers take healthy owners for slow ones.** That put 73.6, 3.3 and 8.4 GB on the link, which should carry next to nothing, and up to 8,286 warnings an epoch in the logs.
+5. **The disk is read 2.7 times for each byte written,** where twice would do: to serve, to train, and to read back. Plans, syncs and releases take under half a second together.
+
+Three shorter jobs ran once each on the same machines, with slices that fit in memory:
+
+| job | epoch 0 | later epochs | what stood out |
+|---|---|---|---|
+| `ring`, a relay on every machine, slices of 1 GB | 54.6 s, for three slices each | 23.0, 28.0, 35.4 s; the network's limit is 4.6 | 90% were done after 18.6 s. One or two senders then sent their equal part, at 20 to 40 MB/s. Idle nodes of the next row's job had been left running |
+| `sigma=2`, slices of 0.6 GB | 100 s | 12.3 s, and then I cut it off | **The benchmark's own fault.** With `manifest=computed` a sender hashes all of a sample of 800 MB for each block of it. Two of 400 MB take 15.2 s so, and 0.7 s once indexed |
+| samples of 4 KB, slices of 0.2 GB | 15.0 s | 5.7, 5.6 s | A visit to a peer is one request, so dialling (48 ms) takes as long as copying (57 ms) |

@@ -12,7 +12,7 @@ from statistics import mean, median
 
 from tests.faults.checker import read_lines
 
-from . import histogram
+from . import histogram, usage
 from .history import Epoch, History, Line, quantile
 from .listing import PREFIX, synthetic_settings
 
@@ -33,8 +33,9 @@ IDLE_UNTIL = {
 ROLES = ("worker", "trainer", "sender", "relay", "master", "harness")
 SHARES = (0.5, 0.9, 1.0)
 LAST_SHOWN = 3
+LAST_S = 5
 # A machine that is this busy, or has this much more to do than the median one, is late by itself.
-BUSY_FROM = 0.8
+BUSY_FROM = 0.75
 MORE_WORK_FROM = 1.15
 
 
@@ -134,7 +135,7 @@ def time_shares(history: History, epochs: Iterable[Epoch]) -> dict[str, float]:
                 start = until
     if not spent["core_s"]:
         return {}
-    known_s = spent["disk threads"] + sum(spent[f"{it} user"] + spent[f"{it} kernel"] for it in ROLES)
+    known_s = spent["kernel threads"] + sum(spent[f"{it} user"] + spent[f"{it} kernel"] for it in ROLES)
     of_cores = {
         **{f"computing: {role}": spent[f"{role} user"] for role in ROLES},
         **{
@@ -142,7 +143,7 @@ def time_shares(history: History, epochs: Iterable[Epoch]) -> dict[str, float]:
         },
         "sending: interrupts, and other programs such as a tunnel": spent["busy_s"] - known_s,
         "disk: trainer's system calls": spent["trainer kernel"],
-        "disk: the kernel's threads": spent["disk threads"],
+        "sending and disk: the kernel's threads": spent["kernel threads"],
         "waiting for the disk": spent["io_wait_s"],
         "waiting for a core that the host withholds": spent["stolen_s"],
         **{f"waiting for {what}": spent[f"idle {milestone}"] for milestone, what in IDLE_UNTIL.items()},
@@ -189,19 +190,12 @@ def last_machines(history: History) -> Iterator[list[str]]:
             )
             step = min([*IDLE_UNTIL], key=lambda it: done[worker] - epoch.times[it][worker] > 1)
             work = moved[worker] / median(moved.values())
-            owners = history.logged(worker, "owners", since, done[worker] + 1)
-            if warnings := history.logged(worker, "warnings", epoch.began, epoch.released):
-                why = f"a fault: {warnings.most_common(1)[0][0]}"
-            elif work >= MORE_WORK_FROM:
+            if work >= MORE_WORK_FROM and busy + stolen + disk >= BUSY_FROM:
                 why = "more work"
             elif busy + stolen + disk >= BUSY_FROM or step == "done":
                 why = "a slower disk" if disk > busy + stolen else "a slower machine"
-            elif owners:
-                ((name, seconds),) = owners.most_common(1)
-                share = seconds / max(owners.total(), 1e-9)
-                why = f"waiting for {len(owners)} peers, {share:.0%} of it for {name}"
             else:
-                why = "waiting for senders or relays"
+                why = awaited(history, epoch, worker, since)
             yield [
                 str(epoch.number),
                 worker,
@@ -212,6 +206,20 @@ def last_machines(history: History) -> Iterator[list[str]]:
                 f"{busy * 100:.0f}, {stolen * 100:.0f}, {disk * 100:.0f}",
                 why,
             ]
+
+
+def awaited(history: History, epoch: Epoch, worker: str, since: float) -> str:
+    """What a worker with time to spare waited for."""
+    done = epoch.times["done"][worker]
+    for fault in history.lines["fault"] + history.lines["evicted"] + history.lines["replaced"]:
+        if epoch.began < fault["t"] < done:
+            return f"a fault: {fault.get('name', fault['kind'])}, {fault.get('worker') or fault['nodes']}"
+    if owners := history.logged(worker, "owners", since, done):
+        ((name, seconds),) = owners.most_common(1)
+        return f"waiting for {len(owners)} peers, {seconds / max(owners.total(), 1e-9):.0%} of it for {name}"
+    sent = {name: usage.growth(it, done - LAST_S, done)["sent_bytes"] for name, it in history.usage.items()}
+    name = max(sent, key=lambda it: sent[it])
+    return f"waiting for senders: {sent[name] / max(sum(sent.values()), 1):.0%} of the last bytes left {name}"
 
 
 if __name__ == "__main__":

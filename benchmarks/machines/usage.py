@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import Any
 
 TICK_S = 1 / os.sysconf("SC_CLK_TCK")
-# The kernel's threads that write files back and reclaim their pages.
-DISK_THREADS = re.compile(r"kworker|kswapd|kcompactd|jbd2|xfs|loop")
+# The kernel's threads that write files back, reclaim pages and serve devices.
+KERNEL_THREADS = re.compile(r"kworker|kswapd|kcompactd|jbd2|xfs|loop")
 
 
 def counters() -> dict[str, float]:
@@ -55,8 +55,8 @@ class CpuAccounts:
             name, user, kernel = self._spent(Path(f"/proc/{pid}"), before)
             if pid in roles:
                 self._ticks.update({f"{roles[pid]} user": user, f"{roles[pid]} kernel": kernel})
-            elif DISK_THREADS.match(name):
-                self._ticks["disk threads"] += user + kernel
+            elif KERNEL_THREADS.match(name):
+                self._ticks["kernel threads"] += user + kernel
             for thread in Path(f"/proc/{pid}/task").glob("*") if roles.get(pid) == "worker" else []:
                 name, user, kernel = self._spent(thread, before)
                 self._ticks[f"thread {'event loop' if thread.name == str(pid) else name}"] += user + kernel
