@@ -207,7 +207,8 @@ class OpenCorpus(Mapping[str, bytes]):
             error, *greeting = child.receive()
             if error:
                 raise Error(error.decode())
-            if self._greeting not in (None, greeting):
+            # The number of samples may have fallen since, by a takedown.
+            if self._greeting is not None and self._greeting[:1] != greeting[:1]:
                 raise Error("the manifest has been replaced since this corpus was opened; open it again")
             self._greeting = greeting
         if not request:

@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import functools
 import math
 
 
@@ -67,10 +68,17 @@ class Draws:
     def counts(self, name):
         return collections.Counter(key for _, key in self.cells[name].elements())
 
+    @functools.cached_property
+    def first_asks(self):
+        return {it["epoch"]: it["t"] for it in sorted(self.of["ask"], key=lambda it: -it["t"])}
+
     def follows(self, got, change):
         """Whether the lease is of a later release than a confirmed change. The last release before that is
-        of the epoch before `from_epoch`, and trainers may get it late.
+        of the epoch before `from_epoch`, and trainers may get it late. A takedown holds for each epoch that
+        is first asked for afterwards.
         """
+        if change.get("is_takedown"):
+            return change["code"] == 0 and change["t"] < self.first_asks.get(got["epoch"], 0)
         seen = self.seen[self.release_of(got)]
         return change["code"] == 0 and any(
             change["t"] < t <= seen and name[0] != change["from_epoch"] - 1 for name, t in self.seen.items()
@@ -219,7 +227,8 @@ class Draws:
         for read in self.of["read"]:
             keys[read["lease"]].update(key for _, key, _ in read["seen"])
         for drop in [it for it in self.of["corpus"] if it["verb"] == "drop" and it["code"] == 0]:
-            for lease, t in latest.items():
+            # A takedown reaches the epoch in hand only some seconds later.
+            for lease, t in () if drop.get("is_takedown") else latest.items():
                 if t > drop["t"] and (kept := sorted(keys[lease] & set(drop["keys"]))):
                     text = f"{self.leases[lease]['worker']} asked {t - drop['t']:.2f} s after their drop"
                     yield "corpus_is_kept", t, f"{text}, and got {kept}"

@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import subprocess
 import time
 
 import numpy as np
@@ -52,7 +53,9 @@ class Curator:
         self.marks = {key: mark_of(path.read_bytes()) for key, path in self.paths.items()}
         # The first ten are empty or twins, or other faults write to them.
         self.droppable = [key for key in list(self.paths)[10:] if corpus[key][1] >= MARK.stop]
-        self.additions, self.began = 0, float("inf")
+        self.additions, self.began, self.first = 0, float("inf"), set(self.paths)
+        files = (str(it.relative_to(job.root / "corpus")) for it in job.root.glob("corpus/train/*") if it.is_file())
+        self.unchosen = sorted(set(files) - self.first)
 
     def change(self, masters=None, drops=()):
         adds = (
@@ -87,9 +90,24 @@ class Curator:
         file.write_text("\n".join(keys))
         return {"verb": "drop", "keys": keys}, ["--keys", file]
 
+    def takedown(self):
+        """Of some samples that the job began with, and one that it has dropped or that its view lacks."""
+        rng, file = self.job.rng, self.job.root / f"takedown-{time.monotonic()}"
+        keys = rng.sample([key for key in self.droppable if key in self.first], rng.randint(1, 4))
+        self.droppable = [key for key in self.droppable if key not in keys]
+        harmless = sorted(self.first & self.dropped) + self.unchosen
+        file.write_text("\n".join(keys + rng.sample(harmless, min(1, len(harmless)))))
+        return {"verb": "drop", "keys": keys, "is_takedown": True}, ["--keys", file]
+
     def put(self, what, words, masters=None):
         job, began = self.job, time.monotonic()
         self.began = min(self.began, began)
+        if what.get("is_takedown"):
+            argv = [job.program("operator"), "takedown", "--manifest", job.root / "manifest", *words]
+            done = subprocess.run(argv, capture_output=True, text=True, timeout=60)
+            job.note("corpus", began=began, code=done.returncode, text=done.stderr, **what)
+            self.dropped.update(what["keys"] * (done.returncode == 0))
+            return done.returncode == 0
         code, out, text = job.command(
             "corpus", job.addresses(masters), what["verb"], *words, "--json", "--on-disks-only", timeout=20
         )

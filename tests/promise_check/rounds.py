@@ -10,6 +10,7 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import views
 from job import EVICT_AFTER, NEW_MACHINE, OWN_DISK, RANKS, SIZE, WORKERS, sh
@@ -940,6 +941,27 @@ def bad_files_dropped(job):
         job.note("refused")
 
 
+def takedowns(job):
+    """Takedowns race with each other, with a change of the corpus and with a fault. Files may go at once."""
+    for _ in range(job.rng.randint(1, 3)):
+        changes = [job.curator.takedown() for _ in range(job.rng.randint(1, 3))]
+        with ThreadPoolExecutor() as pool:
+            confirmed = [pool.submit(job.curator.put, *change) for change in changes]
+            if job.rng.random() < 0.3:
+                job.curator.change()
+            if job.rng.random() < 0.4:
+                bounce(job, job.leader()[0], job.rng.choice([None, "wiped", "old"]))
+        if not all(it.result() for it in confirmed):
+            job.note("refused")
+        elif job.rng.random() < 0.5:
+            for key in changes[0][0]["keys"]:
+                job.curator.paths[key].unlink()
+        time.sleep(job.rng.choice([0, 2]) * job.rng.random())
+        if job.rng.random() < 0.3:
+            restart_trainers(job, job.rng.choice(["go back", "jump", "elastic", "all restart"]))
+        one_fault(job)
+
+
 def upgrade(job):
     """The job moves to this version in mid-epoch: after a power cut, or one machine at a time."""
     restart_trainers(job, job.rng.choice(["one restarts", "jump", "elastic"]))
@@ -1002,12 +1024,13 @@ ROUNDS = {
     corpus_then_restart: 4,
     cut_off_drop: 4,
     bad_files_dropped: 4,
+    takedowns: 8,
 }
 MAY_SPLIT = [rollback, remove_half, liar, replaced]  # What follows these in the same job could not be judged.
 
 
 def suits(play, settings):
-    if play in (corpus_changes, corpus_then_die, corpus_then_restart, cut_off_drop, bad_files_dropped):
+    if play in (corpus_changes, corpus_then_die, corpus_then_restart, cut_off_drop, bad_files_dropped, takedowns):
         return settings["changes"]
     if play is staged_again:
         return settings["bad_rows"]
@@ -1180,7 +1203,7 @@ def references(job):
     for host in job.masters * bool(job.curator):  # Or `slice` would ask them for the changes.
         job.kill(host)
     # Or it would read them here.
-    for path in [*job.root.glob("manifest.change-*"), *job.root.glob("manifest.made-*")]:
+    for path in [it for stem in ["change-", "made-", "take"] for it in job.root.glob(f"manifest.{stem}*")]:
         path.rename(path.with_name(f"later.{path.name}"))
     for got in job.rng.sample(gots, min(40, len(gots))):
         reference(job, got, job.root / "reference")

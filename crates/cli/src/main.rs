@@ -56,6 +56,8 @@ enum Command {
     Members(members::Args),
     /// Add samples to a running job that has readers, or drop some
     Corpus(Box<commands::corpus::Args>),
+    /// Drop samples from every job and view of a manifest, present or future, with no node running
+    Takedown(commands::takedown::Args),
     /// Print a slice's keys in training order, with no node running
     Slice(slice::Args),
     /// Print the samples of some steps of a job with readers, from its flags, with no node running
@@ -152,6 +154,7 @@ fn dispatch(command: Command) -> anyhow::Result<u8> {
         Command::Report(args) => commands::report::run(args),
         Command::Members(args) => members::run(args),
         Command::Corpus(args) => commands::corpus::run(*args),
+        Command::Takedown(args) => commands::takedown::run(args),
         Command::Slice(args) => slice::run(args),
         Command::Show(args) => commands::show::run(*args),
         Command::Open(args) => commands::open::run(args),

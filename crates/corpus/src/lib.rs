@@ -59,7 +59,7 @@ mod synthetic;
 pub mod vet;
 mod view;
 
-pub use cache::{default_staging_root, keep_cache_under_at_worst};
+pub use cache::{default_staging_root, keep_cache_under_at_worst, manifest_cache};
 pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use in_store::{SamplesInFiles, StoreContents, Unmirrored};
@@ -72,7 +72,7 @@ pub use key::quoted;
 pub use key_list::{KeyList, Listed};
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
-    MAX_BAD_ROWS, Manifest, SharedManifest, default_manifest_path, earlier_manifest_paths, key_under, locate,
+    MAX_BAD_ROWS, Manifest, SharedManifest, Takedown, default_manifest_path, earlier_manifest_paths, key_under, locate,
     staging_path,
 };
 pub use mixture::{Joined, Member};
@@ -83,7 +83,7 @@ pub use serving::{open, open_among, stage};
 pub use share_sizes::{ShareSize, ShareSizes};
 pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing, expect_reads};
 pub use source::{
-    Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
+    ObjectLookout, Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
     store_requests,
 };
 pub use staging::{

@@ -57,7 +57,7 @@ impl ObjectUrl {
     }
 
     /// `scheme://bucket/`
-    pub(crate) fn base(&self) -> String {
+    pub fn base(&self) -> String {
         format!("{}://{}/", self.store.scheme(), self.bucket)
     }
 

@@ -19,6 +19,7 @@ use reshuffle_corpus::{
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_program::{
+    takedowns::Takedowns, other_jobs::OwnDrops,
     corpus::{CorpusSpec, describe_validation},
     indexing,
     job_corpus::JobManifests,
@@ -128,6 +129,10 @@ impl Launch {
             self.args.job.check_view(&manifest)?;
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
             let kept = if has_readers { read()? } else { Default::default() };
+            let takedowns = &Takedowns::admit(place, &manifest, has_readers)?;
+            if roles.has(NodeKind::Master) {
+                OwnDrops { job: &self.args.job, recorded: &stored.changed, takedowns }.warn_of_others(&kept, place, &manifest);
+            }
             kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
             let resumed = Vec::from_iter(earlier_jobs.iter().filter(|it| self.resumes(it, &manifest)));
             let is_resumed = !resumed.is_empty();

@@ -5,7 +5,7 @@ use std::{env, net::SocketAddr, path::Path};
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest, Strays, is_a_bare_folder};
 use reshuffle_master::identity::{Samples, Verdict};
-use reshuffle_program::{
+use reshuffle_program::{takedowns::Takedowns, 
     corpus::CorpusSpec,
     kept_changes,
     pinning::{self, ManifestPlace},
@@ -97,6 +97,7 @@ impl LaunchFlags {
             } else {
                 Strays::Refuse
             };
+            Takedowns::allow_for(self.manifest.as_ref(), &manifest);
             pinning::hold_to(&self.corpus(), &manifest, strays).context(
                 "--replace has not stopped the earlier launch, since this line may not give its samples",
             )?;
@@ -120,6 +121,7 @@ impl LaunchFlags {
                 if reports.is_empty() {
                     return Ok(true);
                 }
+                Takedowns::allow_for(self.manifest.as_ref(), &given);
                 kept_changes::allow_for(&given, &self.job, reports.iter().flat_map(|it| &it.changed))?;
                 let may_be_away = self.job.gives(earlier.job, &given)
                     && earlier.origin.as_ref().is_some_and(|it| it.has_the_place_of(&self.request().origin));
@@ -206,6 +208,7 @@ impl LaunchFlags {
             }
             return Ok(!report.silent.is_empty());
         };
+        Takedowns::allow_for(self.manifest.as_ref(), &manifest);
         kept_changes::allow_for(&manifest, &self.job, &report.changed)?;
         let may_grow = earlier.name().is_some() || self.manifest.is_some();
         let strays = if may_grow { Strays::Ignore } else { Strays::Refuse };

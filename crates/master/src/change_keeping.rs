@@ -36,6 +36,8 @@ pub struct Errand {
 pub struct ChangeKeeping {
     /// The [`JobSpec::changes_mark`] of the changes that the files are known to have.
     kept: u64,
+    /// An operator waits for the files to have all of the job's changes, even those that are takedowns.
+    is_write_demanded: bool,
     wants_a_look: bool,
     /// A ballot waits for that.
     is_awaited: bool,
@@ -56,7 +58,7 @@ impl ChangeKeeping {
 
     /// Files may have been deleted since they were written.
     pub fn write_again(&mut self) {
-        self.kept = 0;
+        (self.kept, self.is_write_demanded) = (0, true);
     }
 
     pub fn failure(&self) -> Option<&str> {
@@ -90,7 +92,7 @@ impl Master {
         }
         self.keeping.has_found_no_past |=
             self.council.latest().is_some() && (decided.home.is_none() || decided.release.is_none());
-        if decided.spec.grid.is_none() || decided.home.is_some() && !self.keeping.moves_the_home {
+        if decided.home.is_some() && !self.keeping.moves_the_home {
             return decided;
         }
         let own = Some(&self.config.corpus.pinned).filter(|it| !it.is_empty());
@@ -101,7 +103,10 @@ impl Master {
     pub fn next_errand(&mut self, now: Time) -> Option<Errand> {
         let (spec, place) = self.spec().zip(self.place_of_changes())?;
         let (keeping, is_recent) = (&self.keeping, |at: Time| now < at + PAUSE_BETWEEN_LOOKS);
-        let writes = self.is_settled() && !self.are_changes_kept();
+        // A job that has only takedowns leaves no file, which would tie its name to its settings.
+        let writes = self.is_settled()
+            && !self.are_changes_kept()
+            && (keeping.is_write_demanded || self.has_changes_of_its_own());
         let has_just_looked =
             keeping.last_look.as_ref().is_some_and(|it| is_recent(it.0) && self.is_of_the_job(&it.1));
         let looks = keeping.wants_a_look && !has_just_looked;
@@ -156,32 +161,42 @@ impl Master {
         !self.has_change_files() || self.council.changes_mark() == self.keeping.kept
     }
 
-    /// Whether a ballot with this quorum may be put, or must wait for a look at the files. A leader, workers that
-    /// have run throughout, and the disks of the present launch have missed no change, and need not wait for a store.
+    /// A leader, workers that have run throughout, and the disks of the present launch need not wait for a store.
+    pub(crate) fn has_missed_no_change(&self, quorum: Quorum) -> bool {
+        self.council.is_leading()
+            || quorum == Quorum::Warm
+            || quorum != Quorum::ByWord && self.config.launch.is_some()
+    }
+
+    /// Whether a ballot with this quorum may be put, or must wait for a look at the files.
     pub(crate) fn knows_the_changes(&mut self, now: Time, quorum: Quorum) -> bool {
         let is_fresh =
             |(at, errand): &(Time, Errand)| now < *at + LOOK_HOLDS_FOR && self.is_of_the_job(errand);
         let knows = self.place_of_changes().is_none()
-            || self.council.is_leading()
-            || quorum == Quorum::Warm
-            || quorum != Quorum::ByWord && self.config.launch.is_some()
+            || self.has_missed_no_change(quorum)
             || self.keeping.last_look.as_ref().is_some_and(is_fresh);
         self.keeping.is_awaited = !knows;
         self.keeping.wants_a_look |= !knows;
-        knows
+        self.knows_the_takedowns(now, quorum) && knows
     }
 
     /// Completes "waits for ...", if the job cannot go on until the files can be read.
     pub(crate) fn awaited_change_files(&self) -> Option<String> {
         let cause = self.keeping.failure().unwrap_or("their store has yet to answer");
-        let place = self.place_of_changes().filter(|_| self.keeping.is_awaited)?;
+        let Some(place) = self.place_of_changes().filter(|_| self.keeping.is_awaited) else {
+            return self.awaited_takedowns();
+        };
         Some(format!("the change files beside {place}: {cause}"))
     }
 
-    /// Where this master reads the job's changes. With no `--manifest` it reads them at the record's place, unless
-    /// `run` or `up` has said that the job has none any more.
     fn place_of_changes(&self) -> Option<&str> {
         self.spec()?.grid.as_ref()?;
+        self.place_of_the_manifest()
+    }
+
+    /// Where this master reads the job's changes and takedowns. With no `--manifest` it reads them at the record's place,
+    /// unless `run` or `up` has said that the job has none any more.
+    pub(crate) fn place_of_the_manifest(&self) -> Option<&str> {
         let own = Some(self.config.corpus.pinned.as_str()).filter(|it| !it.is_empty());
         own.or(self.recorded_home().filter(|_| !self.keeping.moves_the_home))
     }

@@ -13,6 +13,7 @@
 //! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
 //! | `motions`, `roster` | what is put to a ballot |
 //! | `change_keeping` | when the change files are read and written |
+//! | `takedown_watch` | when the manifest's takedowns are looked for, and what waits for that |
 //! | `advice`, `turned_away` | how it stands, and what an operator can do |
 //! | `wish`, `seals` | what an operator asks for; whether a master made a record |
 //! | `courier`, `wording` | sending one order to many nodes; text that several parts use |
@@ -33,6 +34,7 @@ mod requests;
 mod roster;
 mod seals;
 mod standby;
+mod takedown_watch;
 mod turned_away;
 mod wish;
 mod wording;
@@ -58,6 +60,7 @@ use self::{
     launch::LaunchNotes,
     motions::Purpose,
     requests::Request,
+    takedown_watch::TakedownWatch,
     turned_away::TurnedAway,
 };
 pub use self::{
@@ -67,6 +70,7 @@ pub use self::{
     logbook::{Logbook, Saved},
     seals::Sealer,
     standby::Standby,
+    takedown_watch::{Look, LookFailure, needs_readers},
 };
 
 /// Deciding takes time in proportion to the workers, and so does the pause before the next time. So its share of a
@@ -93,6 +97,7 @@ pub struct Master {
     /// Says how far that indexing has come.
     indexing: fn() -> Option<Indexing>,
     keeping: ChangeKeeping,
+    watch: TakedownWatch,
     /// What the ballot under way is for, once it has a proposal.
     proposed: Option<Purpose>,
     /// Some worker has it first in its `--master`.
@@ -139,6 +144,7 @@ impl Master {
             settings_to_found: None,
             indexing: || None,
             keeping: ChangeKeeping::default(),
+            watch: TakedownWatch::default(),
             proposed: None,
             is_listed_first: false,
             began_with_an_upgrade,
@@ -315,6 +321,7 @@ impl Master {
         self.director.announce_standing(self.standing.clone(), out);
         self.director.direct_the_job(now, &mut self.council, is_heartbeat_due, out);
         self.has_news |= self.director.take_need_for_another_turn();
+        self.watch_for_takedowns(now, out);
         self.advance_ballot(now, out);
         if is_heartbeat_due || self.has_quorum(now) {
             self.review_obstacle(now);

@@ -182,6 +182,7 @@ impl Logbook {
             events: self.events.clone(),
             link: self.link.clone(),
             corpus: self.corpus.clone(),
+            unread_takedowns: None,
             home: None,
             is_just_founded: false,
             indexing: None,

@@ -1,6 +1,8 @@
 //! The files `MANIFEST.change-1`, `-2` and so on. Each is written once, and has what some job had changed since its
 //! last one. Jobs that share a manifest share the numbers. No failure to read a file is taken for the end of them.
 //! A file `MANIFEST.made-N` says that change file N was written, so that even the last is missed.
+//!
+//! [Takedowns](crate::takedowns) are a second series of such files, with other names and numbers of their own.
 
 use std::mem;
 
@@ -8,12 +10,10 @@ use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::CorpusError;
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::record::JobName;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::pinning::ManifestPlace;
 
-const STEM: &str = "change-";
-const WITNESS_STEM: &str = "made-";
 /// Where files cannot be listed, so many numbers after the last are tried.
 const LONGEST_GAP_SOUGHT: usize = 8;
 /// What an operator leaves in place of a file that is no longer wanted.
@@ -26,7 +26,30 @@ pub struct Entry {
     pub settings: JobSpec,
 }
 
-impl Entry {
+impl Kind for Entry {
+    const STEM: &str = "change-";
+    const WITNESS_STEM: &str = "made-";
+    const SERIES: &str = "the changes of this manifest's jobs";
+    const CONTENT: &str = "a job's changes of its corpus";
+    const IF_LOST: &str = "put it back or, if it was of a job that is over, write {} into a file of that name";
+
+    fn is_valid(&self) -> bool {
+        self.settings.is_valid()
+    }
+}
+
+/// What each file of one series holds.
+pub trait Kind: PartialEq + Serialize + DeserializeOwned {
+    /// The extensions of the files and of their witnesses, without their numbers.
+    const STEM: &str;
+    const WITNESS_STEM: &str;
+    /// What errors call all of the files, what they call one's content, and their remedy for a missing one.
+    const SERIES: &str;
+    const CONTENT: &str;
+    const IF_LOST: &str;
+
+    fn is_valid(&self) -> bool;
+
     /// JSON whose first field is a checksum of the bytes after it.
     fn encode(&self) -> Vec<u8> {
         let fields = &serde_json::to_vec(self).expect("an entry is plain data")[1..];
@@ -41,7 +64,7 @@ impl Entry {
             }
             _ => serde_json::from_slice(bytes),
         };
-        entry.ok().filter(|it| it.settings.is_valid())
+        entry.ok().filter(Self::is_valid)
     }
 }
 
@@ -50,26 +73,28 @@ fn head_of(fields: &[u8]) -> String {
 }
 
 /// The files beside one name of a manifest.
-pub struct ChangeFiles {
+pub struct ChangeFiles<E = Entry> {
     manifest: ManifestPlace,
     /// One for each file that has been read. A placeholder has none.
-    entries: Vec<Option<Entry>>,
+    entries: Vec<Option<E>>,
+    /// By all calls of [`Self::catch_up`], also those that it has read again since.
+    pub files_read: u64,
 }
 
-impl ChangeFiles {
+impl<E: Kind> ChangeFiles<E> {
     pub fn beside(manifest: ManifestPlace) -> Self {
-        Self { manifest, entries: Vec::new() }
+        Self { manifest, entries: Vec::new(), files_read: 0 }
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = (ManifestPlace, &Entry)> {
+    pub fn entries(&self) -> impl Iterator<Item = (ManifestPlace, &E)> {
         (1..).zip(&self.entries).filter_map(|(number, entry)| Some((self.file(number), entry.as_ref()?)))
     }
 
     /// Reads the files that have been written since the last call.
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
         // Listed first, so that a file which is written meanwhile does not look like one after a gap.
-        let listed = self.manifest.numbers_beside(STEM)?;
-        let attested = self.manifest.numbers_beside(WITNESS_STEM)?;
+        let listed = self.manifest.numbers_beside(E::STEM)?;
+        let attested = self.manifest.numbers_beside(E::WITNESS_STEM)?;
         if !self.are_all_still_there(listed.as_deref())? {
             self.put_back();
         }
@@ -77,13 +102,14 @@ impl ChangeFiles {
         loop {
             while let Some(entry) = self.read(self.entries.len() + 1)? {
                 self.entries.push(entry);
+                self.files_read += 1;
             }
             let next = self.entries.len() + 1;
             if let Some(later) = highest.filter(|&it| it >= next) {
                 return Err(CorpusError::unusable(
                     self.file(next).to_string(),
-                    format!("is missing, though the changes of this manifest's jobs go up to {STEM}{later}"),
-                    "put it back or, if it was of a job that is over, write {} into a file of that name",
+                    format!("is missing, though {} go up to {}{later}", E::SERIES, E::STEM),
+                    E::IF_LOST,
                 ));
             }
             highest = if listed.is_some() { None } else { self.first_after(next)? };
@@ -94,7 +120,7 @@ impl ChangeFiles {
     }
 
     /// Tries to write the next file. Another job may take that number first.
-    pub fn append(&mut self, entry: &Entry) -> Result<()> {
+    pub fn append(&mut self, entry: &E) -> Result<()> {
         let number = self.entries.len() + 1;
         let file = self.file(number);
         ensure!(
@@ -107,6 +133,17 @@ impl ChangeFiles {
         ensure!(written.is_some(), "{file} is not there, though it was just written");
         self.entries.extend(written);
         Ok(())
+    }
+
+    pub fn next_file(&self) -> ManifestPlace {
+        self.file(self.entries.len() + 1)
+    }
+
+    /// Whether the store lets only one of two writers have a number. In a folder, this also makes the files that have been
+    /// read durable, whose writers may have been killed before they could.
+    pub fn takes_each_number_once(&self) -> Result<bool> {
+        let trial = self.witness(0);
+        trial.is_written_only_once(PLACEHOLDER).with_context(|| format!("cannot write {trial}"))
     }
 
     /// Notes that there are as many files as have been read.
@@ -132,7 +169,7 @@ impl ChangeFiles {
     }
 
     fn witness(&self, number: usize) -> ManifestPlace {
-        self.manifest.beside(&format!("{WITNESS_STEM}{number}"))
+        self.manifest.beside(&format!("{}{number}", E::WITNESS_STEM))
     }
 
     fn are_all_still_there(&self, listed: Option<&[usize]>) -> Result<bool, CorpusError> {
@@ -156,23 +193,23 @@ impl ChangeFiles {
     }
 
     #[allow(clippy::option_option, reason = "a file may be missing, or a placeholder")]
-    fn read(&self, number: usize) -> Result<Option<Option<Entry>>, CorpusError> {
-        let Some(bytes) = self.manifest.read_beside(&format!("{STEM}{number}"))? else { return Ok(None) };
+    fn read(&self, number: usize) -> Result<Option<Option<E>>, CorpusError> {
+        let Some(bytes) = self.manifest.read_beside(&format!("{}{number}", E::STEM))? else { return Ok(None) };
         if bytes.trim_ascii() == PLACEHOLDER {
             return Ok(Some(None));
         }
         let damaged = || {
             CorpusError::unusable(
                 self.file(number).to_string(),
-                "has a job's changes of its corpus, but is damaged",
+                format!("has {}, but is damaged", E::CONTENT),
                 "put it back, or install the version of reshuffle that wrote it",
             )
         };
-        Entry::decode(&bytes).map(|entry| Some(Some(entry))).ok_or_else(damaged)
+        E::decode(&bytes).map(|entry| Some(Some(entry))).ok_or_else(damaged)
     }
 
     fn file(&self, number: usize) -> ManifestPlace {
-        self.manifest.beside(&format!("{STEM}{number}"))
+        self.manifest.beside(&format!("{}{number}", E::STEM))
     }
 }
 

@@ -53,6 +53,8 @@ pub struct ChangedJobs {
     pub own: Vec<JobSpec>,
     /// Unnamed ones that this name has not adopted yet. A named launch adopts one only if a machine has its record.
     pub unadopted: Vec<JobSpec>,
+    /// Each file that has a drop, whichever job it is of.
+    pub(crate) drops_of_any_job: Vec<(Option<JobName>, JobSpec)>,
 }
 
 impl ChangedJobs {
@@ -97,7 +99,10 @@ impl KeptChanges {
         kept.catch_up()?;
         let is_unadopted = |spec: &JobSpec| kept.entries_of(name, spec).next().is_none();
         let unadopted = kept.jobs(None).flatten().filter(is_unadopted).collect();
-        Ok(ChangedJobs { name: name.cloned(), own: kept.jobs(name).collect::<Result<_, _>>()?, unadopted })
+        let with_drops = kept.entries().map(|it| it.1).filter(|it| !it.settings.removals().is_empty());
+        let drops_of_any_job = with_drops.map(|it| (filed_as(it.job.as_ref()).cloned(), it.settings.clone())).collect();
+        let own = kept.jobs(name).collect::<Result<_, _>>()?;
+        Ok(ChangedJobs { name: name.cloned(), own, unadopted, drops_of_any_job })
     }
 
     /// As [`Self::read`], for a launch. It outlasts an outage, but not a denial that stays.
@@ -248,7 +253,7 @@ fn united<'a>(
     })
 }
 
-fn is_read_only(error: &anyhow::Error) -> bool {
+pub(crate) fn is_read_only(error: &anyhow::Error) -> bool {
     let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
     matches!(kind, Some(io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem))
 }

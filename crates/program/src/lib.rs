@@ -12,6 +12,7 @@ pub mod job_corpus;
 pub mod kept_changes;
 pub mod logging;
 pub mod nodes;
+pub mod other_jobs;
 pub mod pinning;
 pub mod ports;
 pub mod progress;
@@ -20,6 +21,7 @@ pub mod readers;
 pub mod security;
 pub mod settings;
 pub mod sharing;
+pub mod takedowns;
 pub mod units;
 pub mod views;
 

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use reshuffle_corpus::{CorpusError, Location, Manifest, SharedManifest, Strays, set_aside_from};
+use reshuffle_corpus::{CorpusError, Location, Manifest, ObjectLookout, SharedManifest, Strays, set_aside_from};
 use reshuffle_folder::{create_anew, create_parents, open_input};
 use reshuffle_vetting::vetter;
 use reshuffle_wire::status::CorpusPaths;
@@ -208,6 +208,22 @@ impl ManifestPlace {
         self.write(fill, false)
     }
 
+    /// Whether [`Self::create`] never replaces a file here, even in a race. To find out, it writes these bytes here.
+    pub fn is_written_only_once(&self, content: &'static [u8]) -> Result<bool> {
+        let path = match self {
+            Self::Path(path) => path,
+            Self::Url(shared) => return Ok(shared.is_written_only_once(content)?),
+        };
+        self.create(&mut &content[..])?;
+        // Another user's file may not be linked to.
+        let draft = self.draft_path()?;
+        create_anew(&draft, 0o600)?;
+        let link = path.with_added_extension(format!("{:016x}", host::random()));
+        let has_links = fs::hard_link(&draft, &link).is_ok();
+        _ = [draft, link].map(fs::remove_file);
+        Ok(has_links)
+    }
+
     pub fn replace(&self, content: &[u8]) -> Result<()> {
         match self {
             Self::Path(_) => self.write(|file| file.write_all(content), true),
@@ -238,7 +254,8 @@ impl ManifestPlace {
             };
             file.sync_all()?;
             // Some file systems have no links.
-            if replaces || fs::hard_link(&draft, path).is_err() && !path.exists() {
+            let has_no_links = |error: io::Error| error.kind() != io::ErrorKind::AlreadyExists;
+            if replaces || fs::hard_link(&draft, path).is_err_and(has_no_links) && !path.exists() {
                 fs::rename(&draft, path)?;
             }
             Ok(fs::File::open(path::absolute(path)?.parent().context("it is in no folder")?)?.sync_all()?)
@@ -246,6 +263,36 @@ impl ManifestPlace {
         let outcome = write();
         _ = fs::remove_file(&draft);
         outcome
+    }
+}
+
+/// Asks again and again whether files exist, with one request for each.
+#[derive(Default)]
+pub struct Lookout {
+    /// With the address of the bucket that it is for.
+    store: Option<(String, ObjectLookout)>,
+}
+
+impl Lookout {
+    pub fn finds_any(&mut self, files: &[ManifestPlace]) -> Result<bool, CorpusError> {
+        files.iter().try_fold(false, |found, file| Ok(found || self.finds(file)?))
+    }
+
+    fn finds(&mut self, file: &ManifestPlace) -> Result<bool, CorpusError> {
+        match file {
+            ManifestPlace::Path(path) => {
+                // NFS remembers that a file was missing until its folder is opened again.
+                _ = path.parent().map(fs::File::open);
+                path.try_exists().map_err(|cause| CorpusError::reading(path, cause))
+            }
+            ManifestPlace::Url(SharedManifest(url)) => {
+                let store = match self.store.take().filter(|it| it.0 == url.base()) {
+                    Some(store) => store,
+                    None => (url.base(), ObjectLookout::on_the_bucket_of(url)?),
+                };
+                self.store.insert(store).1.finds(url)
+            }
+        }
     }
 }
 

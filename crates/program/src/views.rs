@@ -3,7 +3,7 @@
 //! Only `reshuffle index` makes a view. Whatever else is given `--view` needs it to exist, and never falls back on the
 //! whole corpus. A job's change files and notes lie beside the manifest, and not beside its view.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, iter, str::FromStr};
 
 use anyhow::Result;
 use reshuffle_corpus::{CorpusError, Manifest, Selection};
@@ -76,6 +76,15 @@ impl ManifestPlace {
             path => path.find()?,
         };
         self.check_kind(Some(name), found.ok_or_else(|| self.no_view(name))?)
+    }
+
+    /// The manifest with this digest: this one, one that it has replaced, or a view that a listing shows.
+    pub fn find_beside(&self, digest: [u8; 32]) -> Option<Manifest> {
+        let whole = self.open_privately().ok();
+        let replaced = whole.as_ref().and_then(|it| it.predecessor(digest)).map(Self::Path);
+        let names = iter::once_with(|| self.endings_beside(STEM).ok().flatten().unwrap_or_default());
+        let others = replaced.into_iter().chain(names.flatten().map(|it| self.beside(&format!("{STEM}{it}"))));
+        whole.into_iter().chain(others.flat_map(|it| it.open_privately())).find(|it| it.digest() == digest)
     }
 
     /// Refuses a view where a manifest was asked for, and the reverse. `found` was opened at [`Self::viewed_as`].

@@ -62,8 +62,8 @@ pub struct Decisions {
     /// after its last release, as it is until the job goes back or changes its order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub frontier: Option<Epoch>,
-    /// The `--manifest` of a job with readers, beside which it keeps its changes. A master that is given another, or
-    /// none, can tell by this. Absent if the job has none, and in records up to 0.3.0.
+    /// The job's `--manifest`, beside which its changes and takedowns lie. A master that is given another, or none, can
+    /// tell by this. Absent if the job has none, in records up to 0.3.0, and in those of 0.4.0 without readers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub home: Option<String>,
     /// Fields that a later release has stored.

@@ -68,7 +68,10 @@ pub struct Status {
     pub spec: Option<JobSpec>,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
-    /// With readers: the `--manifest` that the record has. The master may have been given another.
+    /// Why the master cannot look for takedowns, while the job goes on without.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unread_takedowns: Option<String>,
+    /// The `--manifest` that the record has. The master may have been given another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub home: Option<String>,
     /// Only in the answer to an `init`: the master has founded the job while that request waited.

@@ -15,6 +15,7 @@ use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_master::identity::{Difference, Request, Samples, Verdict};
 use reshuffle_plan::SchemeKind;
 use reshuffle_program::{
+    takedowns::Takedowns,
     corpus::CorpusSpec,
     host, indexing,
     kept_changes::{COPY_MARK, COPYS_NEXT_EPOCH, TO_FIND_THE_MANIFEST, without_suffix},
@@ -145,6 +146,7 @@ impl RunFolder {
                 "drop --manifest"
             }
         );
+        Takedowns::admit(place, &manifest, has_readers)?;
         allow_for_changes(&manifest)?;
         pinning::hold_to(spec, &manifest, Strays::Ignore)?;
         if recorded.is_none() {

@@ -24,6 +24,7 @@ use reshuffle_master::identity::GivesUp;
 use reshuffle_monitor::announce_when_blocked;
 use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_program::{
+    takedowns::Takedowns, other_jobs::OwnDrops,
     advice::Adviser,
     corpus::CorpusSpec,
     flags::{JobFlags, JobNameFlag, MetricsFlag, NodeFlags, Transport},
@@ -129,8 +130,12 @@ impl Cluster {
             allow_for_changes,
         )?;
         job.check_view(&manifest)?;
+        let takedowns = home.map(|it| Takedowns::admit(it, &manifest, place.is_some())).transpose()?;
         allow_for_changes(&manifest)?;
         let kept = if early.is_some() { early } else { read_changes()? }.unwrap_or_default();
+        if let Some((home, takedowns)) = home.zip(takedowns.as_ref()) {
+            OwnDrops { job, recorded: &changed, takedowns }.warn_of_others(&kept, home, &manifest);
+        }
         ensure!(
             folder.recorded_corpus().is_none_or(|digest| digest == manifest.digest()),
             "{} belongs to another job, on other samples; put its corpus back, or give a new --dir",

@@ -1,11 +1,12 @@
 use std::io::{Write, stdout};
 
 use anyhow::{Result, ensure};
-use reshuffle_corpus::{IndexOptions, Location, Manifest, default_staging_root};
+use reshuffle_corpus::{IndexOptions, Location, Manifest, Strays, default_staging_root};
 use reshuffle_program::{
-    corpus::{SelectionFlags, describe_validation},
+    corpus::{CorpusSpec, SelectionFlags, describe_validation},
     flags, indexing,
-    pinning::ManifestPlace,
+    pinning::{self, ManifestPlace},
+    takedowns::Takedowns,
     units::show_bytes,
 };
 
@@ -44,8 +45,9 @@ pub fn run(args: Args) -> Result<()> {
     let view = corpus.view.as_ref().map(|name| args.lists.open().map(|lists| (name, lists))).transpose()?;
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
-    let manifest = match &place {
-        ManifestPlace::Path(path) => {
+    let manifest = match (&place, still_whole(&place, &corpus)?) {
+        (_, Some(kept)) => kept,
+        (ManifestPlace::Path(path), None) => {
             if let Ok(found) = Manifest::open(path) {
                 place.check_kind(None, found)?;
             }
@@ -53,7 +55,7 @@ pub fn run(args: Args) -> Result<()> {
             indexing::note_as_chosen(path);
             made
         }
-        ManifestPlace::Url(shared) => {
+        (ManifestPlace::Url(shared), None) => {
             shared.refuse_inside(&corpus.location)?;
             let found = shared.fetch_before_writing()?.map(|it| place.check_kind(None, it)).transpose()?;
             let made = indexing::index_again(&corpus.location, &corpus.default_manifest_path(), &options)?;
@@ -82,4 +84,17 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(stdout(), "the staged samples are in {}", corpus.staging_path().display())?;
     }
     view.map_or(Ok(()), |(name, lists)| index_view::make(&manifest, &place, name, lists))
+}
+
+/// The manifest that is there, if it has takedowns, and the corpus lacks at most the files that hold nothing else. Indexing
+/// would make another of the remaining files, which no job or view of this one could use.
+fn still_whole(place: &ManifestPlace, corpus: &CorpusSpec) -> Result<Option<Manifest>> {
+    // Indexing says what is wrong with a place, and replaces a damaged manifest.
+    let Some(takedowns) = Takedowns::read(place).ok().filter(|it| !it.is_empty()) else { return Ok(None) };
+    let found = place.find().ok().flatten().filter(|it| !it.is_view() && it.selection() == corpus.selection);
+    let Some(found) = found.filter(|it| takedowns.apply_to(it).is_ok()) else { return Ok(None) };
+    match pinning::hold_to(corpus, &found, Strays::Refuse) {
+        Err(error) if error.is_transient() => Err(error.into()),
+        outcome => Ok(outcome.is_ok().then_some(found)),
+    }
 }

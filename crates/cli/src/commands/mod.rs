@@ -25,6 +25,7 @@ mod sender_corpus;
 pub mod show;
 pub mod slice;
 pub mod status;
+pub mod takedown;
 pub mod up;
 pub mod worker;
 mod worker_folder;

@@ -19,7 +19,8 @@ use std::{
 
 use anyhow::{Result, bail};
 use reshuffle_corpus::{Cursor, Inspector, Location};
-use reshuffle_program::{corpus::SelectionFlags, flags, host, pinning::ManifestPlace};
+use reshuffle_plan::grid::SampleSet;
+use reshuffle_program::{corpus::SelectionFlags, flags, host, pinning::ManifestPlace, takedowns::Takedowns};
 
 const ABSENT: u64 = u64::MAX;
 
@@ -58,7 +59,9 @@ fn open(args: &Args) -> Result<(Inspector, Fields)> {
         return Ok((Inspector::without_manifest(&corpus.location, &corpus.index_options())?, Vec::new()));
     };
     let manifest = place.inspect(&corpus)?;
-    let samples = manifest.sizes().all_samples().to_le_bytes();
+    let taken_down = SampleSet::union(&Takedowns::read_if_allowed(place)?.apply_to(&manifest)?);
+    let hidden = manifest.ids_if_chosen(&taken_down)?.len() as u64;
+    let samples = (manifest.sizes().all_samples() - hidden).to_le_bytes();
     let inspector = Inspector::with_manifest(&corpus.location, &manifest, corpus.staging_root)?;
     Ok((inspector, vec![Some(manifest.digest().into()), Some(samples.into())]))
 }

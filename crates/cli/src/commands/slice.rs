@@ -1,12 +1,13 @@
 use std::io::{BufWriter, Write, stdout};
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::quoted;
+use reshuffle_corpus::{Manifest, quoted};
 use reshuffle_plan::{
     Checkpoint, Epoch, JobId, JobSpec, Membership, Rest,
     grid::{Dealing, Grid, Order},
 };
 use reshuffle_program::{
+    takedowns::Takedowns,
     flags,
     job_corpus::JobManifests,
     kept_changes::{KeptChanges, is_or_was_a_copy},
@@ -90,7 +91,8 @@ pub fn run(args: Args) -> Result<()> {
         "no leader answers, and another of the job's masters may have added or dropped samples; start the job"
     );
     let mut places = pinned.iter().chain(&args.manifest).filter(|_| spec.grid.is_some() && !status.leads);
-    let spec = &places.try_fold(spec.clone(), |spec, place| with_kept_changes(&spec, &status, place))?;
+    let spec = places.try_fold(spec.clone(), |spec, place| with_kept_changes(&spec, &status, place))?;
+    let spec = &with_takedowns(spec, &status, args.manifest.as_ref(), &manifest)?;
     // The epoch that is being read keeps the members that it was released to.
     let is_released = args.epoch.is_some()
         && args.epoch == status.epoch
@@ -139,6 +141,21 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(out, "{}", quoted(&manifests.label(sample)?.key))?;
     }
     Ok(out.flush()?)
+}
+
+/// Even a leader takes a takedown in only some seconds later. But this machine need not see its manifest.
+fn with_takedowns(spec: JobSpec, status: &Status, given: Option<&ManifestPlace>, manifest: &Manifest) -> Result<JobSpec> {
+    let recorded = status.home.as_deref().and_then(ManifestPlace::recorded_as);
+    let own = ManifestPlace::pinned_in(&status.corpus).or(recorded).filter(|_| status.leads || given.is_none());
+    own.iter().chain(given).filter(|_| spec.grid.is_some()).try_fold(spec.clone(), |spec, place| {
+        match Takedowns::read(place).and_then(|it| it.drops(manifest)) {
+            Err(error) if status.leads => {
+                reshuffle_program::logging::warning(&format!("going by the master's takedowns, since {error}"));
+                Ok(spec)
+            }
+            drops => Ok(spec.with_takedowns(&drops?, 0)),
+        }
+    })
 }
 
 /// A master that was down, or whose folder is a backup, lacks the changes that were confirmed since.

@@ -88,9 +88,20 @@ impl Indexed {
             return Ok(Some(sample));
         }
         match self.find_in_manifest(key)? {
-            Some(sample) if self.visible.has(sample)? => Ok(Some(sample)),
+            Some(sample) if !self.is_taken_down(sample) && self.visible.has(sample)? => Ok(Some(sample)),
             _ => Ok(None),
         }
+    }
+
+    fn is_taken_down(&self, sample: SampleId) -> bool {
+        self.manifest.taken_down().binary_search(&sample).is_ok()
+    }
+
+    /// Makes these the last page, without those that are taken down. Those keep their positions, and so cursors their meaning.
+    fn list(&mut self, mut page: Vec<(SampleId, Vec<u8>)>) -> Vec<Vec<u8>> {
+        page.retain(|it| !self.is_taken_down(it.0));
+        self.listed = page.iter().map(|(id, key)| (key.clone(), *id)).collect();
+        page.into_iter().map(|it| it.1).collect()
     }
 
     /// Finds a sample also if a view hides it. So all views of a manifest share its key index.
@@ -150,8 +161,7 @@ impl Samples for Indexed {
         let count = self.visible.count();
         if from.sample == 0 && count > 0 && self.needs_unpacking() {
             let (id, Entry { key, .. }) = self.visible.entries(0..1)?.remove(0);
-            self.listed = FxHashMap::from_iter([(key.clone(), id)]);
-            return Ok((vec![key], Some(Cursor { file: BY_FILE, sample: 1, ..from })));
+            return Ok((self.list(vec![(id, key)]), Some(Cursor { file: BY_FILE, sample: 1, ..from })));
         }
         let ids = from.sample.min(count)..from.sample.saturating_add(KEYS_A_PAGE).min(count);
         let next = (ids.end < count).then_some(Cursor { sample: ids.end, ..from });
@@ -160,14 +170,10 @@ impl Samples for Indexed {
                 self.by_file = ids_by_file(&self.visible, files)?;
             }
             let ids = &self.by_file[ids.start as usize..ids.end as usize];
-            let keys = ids.iter().map(|&id| self.manifest.entry(id).map(|entry| entry.key));
-            let keys = keys.collect::<Result<Vec<_>, _>>()?;
-            self.listed = keys.iter().cloned().zip(ids.iter().copied()).collect();
-            return Ok((keys, next));
+            let keys = ids.iter().map(|&id| self.manifest.entry(id).map(|entry| (id, entry.key)));
+            return Ok((self.list(keys.collect::<Result<_, _>>()?), next));
         }
-        let (ids, keys): (Vec<_>, Vec<_>) = self.visible.keys(ids)?.into_iter().unzip();
-        self.listed = keys.iter().cloned().zip(ids).collect();
-        Ok((keys, next))
+        Ok((self.list(self.visible.keys(ids)?), next))
     }
 
     fn contains(&mut self, key: &[u8]) -> Result<bool, CorpusError> {

@@ -100,7 +100,7 @@ impl KeyList {
     }
 
     /// Such as "line 7".
-    pub(crate) fn place(&self, at: u64) -> String {
+    pub fn place(&self, at: u64) -> String {
         format!("{} {at}", if self.is_parquet { parquet::UNIT } else { text::UNIT })
     }
 

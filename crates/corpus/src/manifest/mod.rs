@@ -10,6 +10,7 @@ mod read;
 mod scan;
 mod shared;
 mod spent;
+mod takedown;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ pub use read::Manifest;
 pub(crate) use read::{Part, batches_of_ids};
 pub use scan::scan;
 pub use shared::SharedManifest;
+pub use takedown::Takedown;
 pub(crate) use tally::Tally;
 pub(crate) use view::Chosen;
 pub(crate) use write::Draft;

@@ -50,6 +50,7 @@ pub(super) struct Opened {
     version: u8,
     pub summary: Summary,
     pub allowance: OnceLock<Allowance>,
+    pub taken_down: OnceLock<TakenDown>,
 }
 
 /// What a manifest lies in.
@@ -66,6 +67,14 @@ pub(super) struct Allowance {
     /// New files may be those that were added to the job.
     pub has_grown: bool,
     pub is_all_dropped: bool,
+}
+
+/// The samples of one source that no job or view may use.
+pub(super) struct TakenDown {
+    /// Sorted.
+    pub samples: Vec<SampleId>,
+    /// The files that hold nothing else. That takes a read for each sample, so it waits until somebody asks.
+    pub spent_files: OnceLock<FxHashSet<Vec<u8>>>,
 }
 
 impl Manifest {
@@ -133,13 +142,14 @@ impl Manifest {
             version,
             summary,
             allowance: OnceLock::new(),
+            taken_down: OnceLock::new(),
         })))
     }
 
     pub(super) fn of_view(path: &Path, file: Arc<fs::File>, summary: Summary, view: View) -> Self {
-        let (path, allowance) = (path.into(), OnceLock::new());
+        let (path, allowance, taken_down) = (path.into(), OnceLock::new(), OnceLock::new());
         let (bytes, parts, view) = (0..u64::MAX, Vec::new(), Some(view));
-        Self(Arc::new(Opened { path, file, bytes, parts, view, version: VERSION, summary, allowance }))
+        Self(Arc::new(Opened { path, file, bytes, parts, view, version: VERSION, summary, allowance, taken_down }))
     }
 
     /// Writes this very manifest, whatever lies at its path by now. Returns its length.

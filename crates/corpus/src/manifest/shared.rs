@@ -164,6 +164,11 @@ impl SharedManifest {
         LoneObject::new(&self.0)?.create(file)
     }
 
+    /// Whether the store keeps [`Self::upload`]'s condition. To find out, it writes these bytes here.
+    pub fn is_written_only_once(&self, bytes: &'static [u8]) -> Result<bool, CorpusError> {
+        LoneObject::new(&self.0)?.is_written_only_once(bytes)
+    }
+
     pub fn replace(&self, bytes: &[u8]) -> Result<(), CorpusError> {
         LoneObject::new(&self.0)?.replace(bytes)
     }

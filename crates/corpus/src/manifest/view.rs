@@ -17,7 +17,7 @@ use std::{
     sync::Arc,
 };
 
-use reshuffle_plan::{SampleId, SizeProfile, grid::GridSpec};
+use reshuffle_plan::{SampleId, SizeProfile, grid::{GridSpec, SampleSet}};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -169,6 +169,29 @@ impl Manifest {
             }
         }
         Ok(None)
+    }
+
+    /// As [`Self::id_if_chosen`] for many samples. It reads no page twice, and none that is far from them all.
+    pub fn ids_if_chosen(&self, in_whole: &SampleSet) -> Result<SampleSet, CorpusError> {
+        const IDS_A_READ: u64 = 16 * IDS_A_PAGE;
+        if !self.is_view() {
+            return Ok(in_whole.clone());
+        }
+        let mut to_search = Vec::from_iter(self.ascending_ranges().into_iter().map(|ids| (ids, &in_whole[..])));
+        let mut chosen = Vec::new();
+        while let Some((ids, wanted)) = to_search.pop() {
+            if ids.end - ids.start <= IDS_A_READ {
+                let pairs = ids.clone().map(SampleId).zip(self.ids_in_whole(ids)?);
+                chosen.extend(pairs.filter(|(_, it)| wanted.binary_search(it).is_ok()).map(|it| it.0));
+                continue;
+            }
+            let middle = ids.start.midpoint(ids.end);
+            let at_middle = self.id_in_whole(SampleId(middle))?;
+            let (lower, upper) = wanted.split_at(wanted.partition_point(|&it| it < at_middle));
+            let halves = [(ids.start..middle, lower), (middle..ids.end, upper)];
+            to_search.extend(halves.into_iter().filter(|it| !it.1.is_empty()));
+        }
+        Ok(chosen.into_iter().collect())
     }
 
     /// The ids of the chosen samples among these of the whole manifest.

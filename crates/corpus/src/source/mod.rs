@@ -9,7 +9,7 @@ mod renamed;
 
 pub use interface::{Companion, File, FileTime, Patience, RemoteSource, Source, Stamp};
 pub use objects::{
-    LoneObject, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
+    LoneObject, ObjectLookout, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
     store_requests,
 };
 pub use pending::PendingRead;

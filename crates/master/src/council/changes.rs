@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use reshuffle_plan::JobSpec;
+use reshuffle_plan::{JobSpec, grid::SampleSet};
 use reshuffle_wire::{
     control::RunId,
     record::{JobName, JobRecord, RecordLabel},
@@ -16,10 +16,13 @@ pub struct KnownChanges {
     /// As they are kept beside `--manifest`, by the name under which they were looked up.
     kept: Vec<(Option<JobName>, JobSpec)>,
     records: Vec<(RecordLabel, JobSpec)>,
+    /// The digest of a manifest or view, and what each takedown drops from it.
+    takedowns: ([u8; 32], Vec<SampleSet>),
     /// The runs and [`RecordLabel::changes`] of all records that have been taken in.
     taken_in: BTreeSet<(RunId, u64)>,
     /// The job's settings with all of those changes, if they lack any.
     complete: Option<JobSpec>,
+    has_only_takedowns: bool,
     /// Why no job can have all of them, if that is so.
     excess: Option<String>,
     /// What that was worked out for: the run, name and changes of the latest record. Absent if it is out of date.
@@ -38,6 +41,30 @@ impl Council {
         self.changes.kept.push((name, spec));
         self.review_changes_again();
         Ok(())
+    }
+
+    /// Takes in the takedowns of the corpus with this digest. Looks may end out of order, so it forgets none.
+    pub fn take_takedowns(&mut self, corpus: [u8; 32], mut drops: Vec<SampleSet>) {
+        if self.changes.takedowns.0 != corpus {
+            self.changes.takedowns = (corpus, Vec::new());
+        }
+        let known = &mut self.changes.takedowns.1;
+        drops.drain(..known.iter().zip(&drops).take_while(|(known, found)| known == found).count());
+        drops.retain(|it| !known.contains(it));
+        if !drops.is_empty() {
+            known.extend(drops);
+            self.review_changes_again();
+        }
+    }
+
+    /// Whether the latest record is known to have a change that is no takedown.
+    pub fn has_more_than_takedowns(&self) -> bool {
+        self.changes.basis.as_ref().is_some_and(|it| it.2 == self.changes_mark()) && !self.changes.has_only_takedowns
+    }
+
+    fn takedowns_of(&self, spec: &JobSpec) -> &[SampleSet] {
+        let (corpus, drops) = &self.changes.takedowns;
+        if *corpus == spec.corpus { drops } else { &[] }
     }
 
     /// Takes in the changes of a record that a master has made.
@@ -94,11 +121,15 @@ impl Council {
         let basis = (self.run(), label.and_then(|it| it.name.clone()), label.map_or(0, |it| it.changes));
         if self.changes.basis.as_ref() != Some(&basis) {
             let own = self.latest().map(|it| &it.payload.spec).or(to_found);
+            let has_only_takedowns = own.is_some_and(|own| {
+                let down = SampleSet::union(self.takedowns_of(own));
+                own.additions().is_empty() && own.removals().iter().flat_map(|it| it.samples.iter()).all(|&id| down.has(id))
+            });
             self.changes.complete = own.and_then(|own| Some(self.completing(own)).filter(|all| all != own));
             let error = self.complete_settings().and_then(|all| all.grid.as_ref()?.check(&all.sizes).err());
             self.changes.excess = error
                 .map(|error| format!("the job cannot have all the changes that its copies have: {error}"));
-            self.changes.basis = Some(basis);
+            (self.changes.basis, self.changes.has_only_takedowns) = (Some(basis), has_only_takedowns);
         }
     }
 
@@ -123,7 +154,10 @@ impl Council {
             unite(all, more, label.is_committed && !ours.is_some_and(|ours| are_of_one_line(ours, label)))
         });
         let kept = self.kept_for(ours.and_then(|it| it.name.as_ref()), own);
-        kept.fold(all, |all, more| unite(all, more, true).adding_no_earlier_than(more))
+        let all = kept.fold(all, |all, more| unite(all, more, true).adding_no_earlier_than(more));
+        let release = self.latest().and_then(|it| it.payload.release.as_ref());
+        let from_epoch = release.map_or(own.epoch_offset(), |it| it.epoch.saturating_add(1));
+        all.with_takedowns(self.takedowns_of(own), from_epoch)
     }
 
     /// What the files have of a job whose record has this name. One that has none may be about to get this master's.

@@ -70,6 +70,11 @@ impl Director {
         self.members().all(|(_, slot)| self.asks_for_the_goal(slot))
     }
 
+    /// The serial of the last release and the goal's portion, if every member asks for that.
+    pub fn asked_by_all(&self) -> Option<(u64, Portion)> {
+        self.all_still_ask().then(|| Some((self.state.serial(), self.state.coming()?)))?
+    }
+
     pub fn note_release_proposed(&mut self, now: Time) {
         let Some(((release, is_early), goal)) = self.release_asked_for().zip(self.goal()) else { return };
         let moved_bytes = self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.ready);

@@ -119,6 +119,7 @@ impl<'a> View<'a> {
             let problem = node.problem.as_ref().filter(|it| !is_awaited(it))?;
             Some(format!("{:8}{}: {problem}", node.role, node.name))
         }));
+        lines.extend(status.unread_takedowns.iter().map(|line| format!("master  {line}")));
         lines.extend(indexing);
         lines.extend(self.trainers_waits());
         lines.extend(status.persistent_straggler.as_ref().map(|it| {

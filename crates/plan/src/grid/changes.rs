@@ -3,6 +3,7 @@
 
 use std::borrow::Cow;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{GridError, GridSpec, SampleSet, Source, Weight};
@@ -73,8 +74,7 @@ impl GridSpec {
 
     /// Fails if the list of dropped samples takes more in the job's record.
     pub fn check_dropped_bytes(&self, most_bytes: usize) -> Result<(), GridError> {
-        const BYTES_A_REMOVAL: usize = 64;
-        let bytes = self.removals.iter().map(|it| it.samples.code_bytes() + BYTES_A_REMOVAL).sum();
+        let bytes = self.removals.iter().map(|it| it.samples.record_bytes()).sum();
         if bytes <= most_bytes { Ok(()) } else { Err(GridError::TooManyDropped { bytes, most_bytes }) }
     }
 
@@ -83,19 +83,17 @@ impl GridSpec {
         self.sources.iter().filter(|source| source.added_at.is_some()).zip(&self.additions)
     }
 
-    /// Drops those of the samples that it has not dropped yet.
-    fn remove(&mut self, samples: &SampleSet, after_serial: u64, from_epoch: Epoch) {
-        if self.removals.iter().any(|it| it.samples == *samples) {
-            return;
+    /// Drops those samples of each set that it has not dropped yet. A set comes with its [`Removal::from_epoch`].
+    fn remove(&mut self, sets: impl IntoIterator<Item = (SampleSet, Epoch)>, after_serial: u64) {
+        let mut earlier = None::<FxHashSet<SampleId>>;
+        for (samples, from_epoch) in sets {
+            if self.removals.iter().any(|it| it.samples == samples) {
+                continue;
+            }
+            let earlier = earlier.get_or_insert_with(|| self.dropped().collect());
+            let samples = samples.retaining(|&id| earlier.insert(id));
+            self.removals.extend((!samples.is_empty()).then_some(Removal { after_serial, from_epoch, samples }));
         }
-        let mut earlier = Vec::from_iter(self.dropped());
-        earlier.sort();
-        let mut earlier = earlier.into_iter().peekable();
-        let samples = samples.retaining(|id| {
-            while earlier.next_if(|it| it < id).is_some() {}
-            earlier.peek() != Some(id)
-        });
-        self.removals.extend((!samples.is_empty()).then_some(Removal { after_serial, from_epoch, samples }));
     }
 }
 
@@ -200,13 +198,23 @@ impl JobSpec {
         let (Some(grid), Some(theirs)) = (&mut spec.grid, &other.grid) else { return spec };
         let unshared: u64 = theirs.added().skip(shared).map(|(source, _)| source.samples).sum();
         let same_ids = other.sizes.samples() - unshared;
-        for Removal { from_epoch, samples, .. } in &theirs.removals {
+        let shared_part = |Removal { from_epoch, samples, .. }: &Removal| {
             match samples.last().is_some_and(|last| last.0 >= same_ids) {
-                true => grid.remove(&samples.retaining(|id| id.0 < same_ids), serial, *from_epoch),
-                false => grid.remove(samples, serial, *from_epoch),
+                true => (samples.retaining(|id| id.0 < same_ids), *from_epoch),
+                false => (samples.clone(), *from_epoch),
             }
-        }
+        };
+        grid.remove(theirs.removals.iter().map(shared_part), serial);
         spec
+    }
+
+    /// With each takedown as a drop of its own, as if it followed a release of the epoch before `from_epoch`.
+    #[must_use]
+    pub fn with_takedowns(mut self, takedowns: &[SampleSet], from_epoch: Epoch) -> Self {
+        if let Some(grid) = &mut self.grid {
+            grid.remove(takedowns.iter().map(|it| (it.clone(), from_epoch)), 0);
+        }
+        self
     }
 
     /// As [`Self::with_changes_of`], but where the two have other additions, this one's are left out.
@@ -283,7 +291,7 @@ impl JobSpec {
                 grid.additions.push(addition);
                 spec.sizes = SizeProfile::joined([&self.sizes, &sizes]);
             }
-            CorpusChange::Drop(samples) => grid.remove(&samples, after_serial, from_epoch),
+            CorpusChange::Drop(samples) => grid.remove([(samples, from_epoch)], after_serial),
         }
         if !spec.sizes.is_valid() {
             return Err(GridError::Sources);

@@ -23,6 +23,16 @@ impl SampleSet {
         self.code.len()
     }
 
+    /// What it takes in a job's record, as one drop.
+    pub fn record_bytes(&self) -> usize {
+        const BYTES_A_REMOVAL: usize = 64;
+        self.code_bytes() + BYTES_A_REMOVAL
+    }
+
+    pub fn union<'a>(sets: impl IntoIterator<Item = &'a Self>) -> Self {
+        sets.into_iter().flat_map(|it| it.iter().copied()).collect()
+    }
+
     pub(super) fn code(&self) -> &[u8] {
         &self.code
     }

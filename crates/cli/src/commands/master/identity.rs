@@ -14,6 +14,7 @@ use reshuffle_master::{
 };
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
+    takedowns::Takedowns,
     corpus::CorpusSpec,
     flags::JobFlags,
     indexing, kept_changes,
@@ -151,6 +152,9 @@ impl GivenCorpus {
     /// The manifest for a new job.
     pub fn index(&self) -> Result<Manifest, CorpusError> {
         let (at_hand, is_pinned) = (Manifest::open(&self.manifest_path).ok(), self.is_pinned());
+        if let Some(manifest) = at_hand.as_ref().filter(|_| !self.trusts_the_manifest) {
+            Takedowns::allow_for(self.pinned.as_ref(), manifest);
+        }
         if let Some((manifest, (job, changed))) = at_hand.as_ref().zip(self.job.as_ref()) {
             kept_changes::allow_for(manifest, job, changed.iter().filter(|_| !self.trusts_the_manifest))?;
         }

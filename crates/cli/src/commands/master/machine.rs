@@ -1,5 +1,5 @@
 //! A master's state machine, joined to what runs beside it: the indexing, the forecast, the keeping of
-//! changes and etcd's lease.
+//! changes, the looks for takedowns and etcd's lease.
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,7 @@ use reshuffle_wire::{
     message,
 };
 
-use super::{change_keeper::ChangeKeeper, founding::Indexer};
+use super::{change_keeper::ChangeKeeper, founding::Indexer, takedown_looks::TakedownLooks};
 
 const ADVISE_EVERY: Duration = Duration::from_millis(200);
 const LOOK_AT_THREADS_EVERY: Duration = Duration::from_millis(10);
@@ -24,6 +24,7 @@ pub struct Running<'a> {
     indexer: &'a mut Indexer,
     advice: &'a mut Advice,
     keeper: ChangeKeeper,
+    looks: TakedownLooks,
     lease: Option<&'a LeaderLease>,
     /// From then on a corpus that cannot be indexed is an error, unless a record has been found.
     needs_corpus_at: Option<Instant>,
@@ -36,10 +37,11 @@ impl<'a> Running<'a> {
         indexer: &'a mut Indexer,
         advice: &'a mut Advice,
         keeper: ChangeKeeper,
+        looks: TakedownLooks,
         lease: Option<&'a LeaderLease>,
         needs_corpus_at: Option<Instant>,
     ) -> Self {
-        Self { master, indexer, advice, keeper, lease, needs_corpus_at, advise_at: Time::ZERO }
+        Self { master, indexer, advice, keeper, looks, lease, needs_corpus_at, advise_at: Time::ZERO }
     }
 
     fn has_lost_the_lease(&self, out: &mut Outbox) -> bool {
@@ -94,7 +96,9 @@ impl Machine for Running<'_> {
             self.supply_settings(out);
             poll_at = now + LOOK_AT_THREADS_EVERY;
         }
+        self.looks.deliver(now, &mut self.master);
         poll_at = poll_at.min(self.master.poll(now, out));
+        self.looks.begin_those_due(now, &mut self.master);
         if self.keeper.follow(now, &mut self.master, out) {
             poll_at = poll_at.min(now + LOOK_AT_THREADS_EVERY);
         }

@@ -4,6 +4,7 @@ mod founding;
 mod given_manifest;
 mod identity;
 mod machine;
+mod takedown_looks;
 
 use std::{
     io,
@@ -44,6 +45,7 @@ use self::{
     founding::Indexer,
     identity::{GivenCorpus, GivenFlags, completed},
     machine::Running,
+    takedown_looks::TakedownLooks,
 };
 use super::node;
 
@@ -222,6 +224,8 @@ impl MasterNode {
         let is_in_doubt = config.job.is_none() && config.expected.corpus.is_none() && !self.knows_its_job;
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
         let keeper = ChangeKeeper::start(config.corpus.clone());
+        let waker = network.waker();
+        let looks = TakedownLooks::start(config.corpus.manifest.clone(), move || _ = waker.wake());
         let ledger = Box::new(LedgerThread::start(storage, network.waker()));
         let mut master = match Master::new(config, Some(found), ledger, network.now()) {
             Ok(master) => master,
@@ -236,7 +240,7 @@ impl MasterNode {
             master.recall(network.now(), record);
         }
         let mut running =
-            Running::new(master, &mut self.indexer, &mut self.advice, keeper, lease, needs_corpus_at);
+            Running::new(master, &mut self.indexer, &mut self.advice, keeper, looks, lease, needs_corpus_at);
         network.run(&mut running).unwrap_or_else(|error| Exit::Fatal(error.to_string()))
     }
 

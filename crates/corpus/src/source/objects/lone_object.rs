@@ -19,6 +19,20 @@ const MAX_REQUEST_BYTES: u64 = 32 << 20;
 const CONFLICT_RETRIES: u32 = 5;
 const CONFLICT_PAUSE: Duration = Duration::from_millis(200);
 
+/// Asks again and again whether objects of one bucket exist. It keeps its login and its connection, so each time is one
+/// request, and it fails while the store is down.
+pub struct ObjectLookout(Objects);
+
+impl ObjectLookout {
+    pub fn on_the_bucket_of(url: &ObjectUrl) -> Result<Self, CorpusError> {
+        Objects::new(&url.of_bucket(), Patience::Reports).map(Self)
+    }
+
+    pub fn finds(&self, url: &ObjectUrl) -> Result<bool, CorpusError> {
+        Ok(block_on(self.0.head(url.path().as_bytes()))?.is_some())
+    }
+}
+
 pub struct LoneObject<'a> {
     url: &'a ObjectUrl,
     bucket: Objects,
@@ -94,6 +108,27 @@ impl<'a> LoneObject<'a> {
         outcome.map(drop).map_err(|it| it.about_a_write(self.url.to_string(), self.url.store))
     }
 
+    /// Whether the store turns down a write of these bytes on the condition that the object is new. If it is new, this
+    /// makes it first.
+    pub fn is_written_only_once(&self, bytes: &'static [u8]) -> Result<bool, CorpusError> {
+        let (store, object) = (&self.bucket.client.objects, self.bucket.object(self.url.path().as_bytes())?);
+        let put = || store.put_opts(&object, bytes.into(), self.mode(true).into());
+        for _ in 0..2 {
+            match block_on(self.bucket.retrier.ask(put)) {
+                Ok(_) => {}
+                Err(failure) if matches!(failure.status, Some(304 | 409 | 412)) => return Ok(true),
+                Err(failure) if failure.status == Some(501) => break,
+                Err(failure) => return Err(failure.about_a_write(self.url.to_string(), self.url.store)),
+            }
+        }
+        Ok(false)
+    }
+
+    /// The client of a web server adds the condition itself.
+    fn mode(&self, is_conditional: bool) -> PutMode {
+        if is_conditional && !self.url.store.is_web() { PutMode::Create } else { PutMode::Overwrite }
+    }
+
     /// Does nothing if somebody else has made it first.
     pub fn create(&self, from: &Path) -> Result<(), CorpusError> {
         let (store, object) = (&self.bucket.client.objects, self.bucket.object(self.url.path().as_bytes())?);
@@ -106,14 +141,8 @@ impl<'a> LoneObject<'a> {
         };
         let upload = async |is_conditional: bool| {
             if size <= MAX_REQUEST_BYTES || self.url.store.is_web() {
-                // The client of a web server adds the condition itself.
-                let mode = if is_conditional && !self.url.store.is_web() {
-                    PutMode::Create
-                } else {
-                    PutMode::Overwrite
-                };
                 return store
-                    .put_opts(&object, PutPayload::from(read(0, size)?), mode.into())
+                    .put_opts(&object, PutPayload::from(read(0, size)?), self.mode(is_conditional).into())
                     .await
                     .map(drop);
             }

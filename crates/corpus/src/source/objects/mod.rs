@@ -18,6 +18,6 @@ mod tolerant;
 mod traffic;
 
 pub use awaited::{StoreRequest, awaited_request};
-pub use lone_object::LoneObject;
+pub use lone_object::{LoneObject, ObjectLookout};
 pub use source::Objects;
 pub use traffic::{StorePace, abandon_store_reads, store_bytes, store_pace, store_requests};

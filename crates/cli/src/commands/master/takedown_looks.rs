@@ -1,0 +1,155 @@
+//! Runs a master's looks for takedowns. Urgent and routine ones each have a thread, so that neither waits for the other.
+
+use std::{
+    sync::{
+        Arc, Mutex, MutexGuard,
+        mpsc::{self, Receiver, Sender},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use reshuffle_corpus::{CorpusError, Manifest};
+use reshuffle_master::{Look, LookFailure, Master};
+use reshuffle_node::Time;
+use reshuffle_plan::grid::SampleSet;
+use reshuffle_program::{
+    pinning::{Lookout, ManifestPlace},
+    takedowns::Takedowns,
+};
+
+/// Only a full reading notices files that have gone, or a gap among them.
+const READ_ALL_EVERY: Duration = Duration::from_secs(60);
+
+type Outcome = Result<Vec<SampleSet>, LookFailure>;
+
+pub struct TakedownLooks {
+    urgent: Sender<Look>,
+    routine: Sender<Look>,
+    /// One with no outcome says that the look has found a new takedown.
+    reports: Receiver<(Look, Option<Outcome>)>,
+}
+
+impl TakedownLooks {
+    /// `own_manifest` is where this master may have the job's manifest or view. `wake` is called after each report.
+    pub fn start(own_manifest: String, wake: impl Fn() + Clone + Send + 'static) -> Self {
+        let (shared, (report, reports)) = (Arc::new(Shared { own_manifest, ..Shared::default() }), mpsc::channel());
+        let start_a_thread = || {
+            let (looks, to_do) = mpsc::channel::<Look>();
+            let (shared, report, wake, span) = (shared.clone(), report.clone(), wake.clone(), tracing::Span::current());
+            thread::spawn(move || {
+                let (_span, mut lookout) = (span.enter(), Lookout::default());
+                for look in to_do {
+                    let tell = |outcome| {
+                        _ = report.send((look.clone(), outcome));
+                        wake();
+                    };
+                    tell(Some(shared.look(&look, &mut lookout, || tell(None))));
+                }
+            });
+            looks
+        };
+        Self { urgent: start_a_thread(), routine: start_a_thread(), reports }
+    }
+
+    pub fn deliver(&self, now: Time, master: &mut Master) {
+        for (look, outcome) in self.reports.try_iter() {
+            match outcome {
+                Some(outcome) => master.finish_look(now, look, outcome),
+                None => master.note_news_of(&look),
+            }
+        }
+    }
+
+    pub fn begin_those_due(&self, now: Time, master: &mut Master) {
+        while let Some(look) = master.next_look(now) {
+            _ = if look.is_urgent { &self.urgent } else { &self.routine }.send(look);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Shared {
+    own_manifest: String,
+    /// It is held throughout a reading.
+    files: Mutex<Option<(String, Takedowns)>>,
+    last: Mutex<Option<Reading>>,
+}
+
+#[derive(Clone)]
+struct Reading {
+    of: (String, [u8; 32]),
+    at: Instant,
+    version: u64,
+    next_files: Vec<ManifestPlace>,
+    outcome: Outcome,
+}
+
+impl Shared {
+    /// As long as nothing is new, it takes one request.
+    fn look(&self, look: &Look, lookout: &mut Lookout, tell_of_news: impl Fn()) -> Outcome {
+        let place = ManifestPlace::recorded_as(&look.place)
+            .ok_or_else(|| LookFailure::Unreachable("it is no path or URL; give --manifest".into()))?;
+        let last = locked(&self.last).clone().filter(|it| it.of == (look.place.clone(), look.corpus));
+        let next_files = last.as_ref().map_or_else(|| Takedowns::beside(&place).next_files(), |it| it.next_files.clone());
+        match (lookout.finds_any(&next_files), &last) {
+            (Ok(true), _) => tell_of_news(),
+            // A mount point has no takedowns, and must not be given any.
+            (Ok(false), _) if matches!(place, ManifestPlace::Path(_)) && place.is_shown_absent() => {
+                return Err(LookFailure::Unreachable("there is no manifest; mount its share".into()));
+            }
+            (Ok(false), Some(Reading { at, outcome: Ok(drops), .. })) if look.is_urgent || at.elapsed() < READ_ALL_EVERY => {
+                return Ok(drops.clone());
+            }
+            // S3 denies a missing object to keys that may not list. To tell that from keys that have lapsed takes
+            // many requests, which are left to the routine looks.
+            (Err(error), Some(last)) if error.is_denied() && !look.is_thorough => return last.outcome.clone(),
+            (Err(error), _) if !error.is_denied() => return Err(LookFailure::Unreachable(error.to_string())),
+            _ => {}
+        }
+        self.read(look, &place, last)
+    }
+
+    fn read(&self, look: &Look, place: &ManifestPlace, last: Option<Reading>) -> Outcome {
+        let mut files = locked(&self.files);
+        files.take_if(|it| it.0 != look.place);
+        let takedowns = &mut files.get_or_insert_with(|| (look.place.clone(), Takedowns::beside(place))).1;
+        let outcome = takedowns.catch_up().and_then(|()| {
+            match last.filter(|it| it.version == takedowns.version()) {
+                Some(Reading { outcome: Ok(drops), .. }) => Ok(drops),
+                _ => self.drops(takedowns, place, look.corpus),
+            }
+        });
+        let outcome = outcome.map_err(|error| match error.is_transient() || error.is_denied() {
+            true => LookFailure::Unreachable(error.to_string()),
+            false => LookFailure::Unusable(error.to_string()),
+        });
+        *locked(&self.last) = Some(Reading {
+            of: (look.place.clone(), look.corpus),
+            at: Instant::now(),
+            version: takedowns.version(),
+            next_files: takedowns.next_files(),
+            outcome: outcome.clone(),
+        });
+        outcome
+    }
+
+    fn drops(&self, takedowns: &Takedowns, place: &ManifestPlace, corpus: [u8; 32]) -> Result<Vec<SampleSet>, CorpusError> {
+        if let Some(drops) = takedowns.drops_as_written(corpus) {
+            return Ok(drops);
+        }
+        let own = Manifest::open(self.own_manifest.as_ref()).ok().filter(|it| it.digest() == corpus);
+        let missing = || {
+            CorpusError::unusable(
+                "the job's own manifest or view".into(),
+                "is needed to find their samples, and is not on the master's machine",
+                "restart the master with the job's --corpus, --manifest and --view",
+            )
+        };
+        takedowns.drops(&own.or_else(|| place.find_beside(corpus)).ok_or_else(missing)?)
+    }
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}

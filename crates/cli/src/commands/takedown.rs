@@ -1,0 +1,88 @@
+//! Drops samples from every job and view of a manifest, present or future. No job need run.
+
+use std::{
+    collections::HashMap,
+    fs,
+    io::{Write, stdout},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, bail};
+use reshuffle_corpus::{CorpusError, KeyList, Manifest, manifest_cache, quoted};
+use reshuffle_plan::grid::SampleSet;
+use reshuffle_program::{
+    job_corpus::JobManifests,
+    pinning::ManifestPlace,
+    takedowns::{BEYOND_THE_CAP, MOST_KEYS, Refused, Takedowns},
+};
+
+use crate::run_argument::Unconfirmed;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The --manifest that jobs are given. The takedown is written beside it
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
+    manifest: ManifestPlace,
+    /// A file with one key a line, bare or as `reshuffle slice` prints it, or Parquet with a column `key`
+    #[arg(long, value_name = "FILE")]
+    keys: PathBuf,
+}
+
+pub fn run(Args { manifest: place, keys }: Args) -> Result<()> {
+    let mut list = KeyList::open("--keys", &keys)?;
+    if matches!(&place, ManifestPlace::Path(path) if is_a_working_copy(path)) {
+        bail!(Refused(format!(
+            "{place} is only a copy, in the cache or in a job's folder, where no job looks for takedowns; give the \
+             jobs' --manifest. A job that has none takes `reshuffle corpus RUN drop`"
+        )));
+    }
+    let listed = distinct_keys(&mut list)?;
+    let whole = place.check_kind(None, place.open_privately()?)?;
+    let samples = find(&whole, listed, &list)?;
+    let mut takedowns = Takedowns::read(&place)?;
+    let new = takedowns.add(&whole, &samples).map_err(|error| match error.is::<Refused>() {
+        true => error,
+        false => Unconfirmed(format!("{error:#}")).into(),
+    })?;
+    let earlier = samples.len() - new;
+    let earlier = if earlier == 0 { String::new() } else { format!("; {earlier} were down already") };
+    Ok(writeln!(stdout(), "took down {new} samples of {place}{earlier}")?)
+}
+
+/// Whether reshuffle has put the manifest there for its own use: in the cache, or in the folder of `up` or `run`.
+fn is_a_working_copy(path: &Path) -> bool {
+    let Ok(path) = fs::canonicalize(path) else { return false };
+    let has_beside = |name| path.with_file_name(name).exists();
+    fs::canonicalize(manifest_cache()).is_ok_and(|cache| path.starts_with(cache))
+        || path.ends_with("manifest") && ["reshuffle.run", "worker/reshuffle.data"].into_iter().any(has_beside)
+}
+
+/// Each with the first line or row that has it. It stops at the cap, so that no list can fill the memory.
+fn distinct_keys(list: &mut KeyList) -> Result<HashMap<Vec<u8>, u64>, CorpusError> {
+    let (mut keys, name) = (HashMap::new(), list.name());
+    list.read(|listed| {
+        keys.entry(listed.key.into()).or_insert(listed.at);
+        if keys.len() <= MOST_KEYS {
+            return Ok(());
+        }
+        let problem = format!("has over the {MOST_KEYS} keys that a manifest's takedowns may have");
+        Err(CorpusError::unusable(name.clone(), problem, BEYOND_THE_CAP))
+    })?;
+    Ok(keys)
+}
+
+fn find(whole: &Manifest, listed: HashMap<Vec<u8>, u64>, list: &KeyList) -> Result<SampleSet> {
+    let (keys, places): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
+    let found = JobManifests::new(whole.clone(), None, None).find_keys(&keys)?;
+    let unknown = Vec::from_iter((0..keys.len()).filter(|&at| found[at].is_none()));
+    if let Some(&first) = unknown.iter().min_by_key(|&&at| places[at]) {
+        let more = if unknown.len() > 1 { format!(", nor {} more", unknown.len() - 1) } else { String::new() };
+        bail!(Refused(format!(
+            "the manifest has no training sample {} ({}){more}; correct {}",
+            quoted(&keys[first]),
+            list.place(places[first]),
+            list.name()
+        )));
+    }
+    Ok(found.into_iter().flatten().collect())
+}

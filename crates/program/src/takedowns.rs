@@ -1,0 +1,213 @@
+//! The files `MANIFEST.takedown-1`, `-2` and so on. Each is a drop that every job and view of the manifest has.
+//! See journal/takedowns.md.
+
+use std::{collections::HashSet, slice};
+
+use anyhow::{Result, ensure};
+use reshuffle_corpus::{CorpusError, Manifest, Takedown, quoted};
+use reshuffle_plan::{SampleId, grid::SampleSet};
+
+use crate::{
+    change_files::{ChangeFiles, Kind},
+    indexing::outlasting_outages,
+    kept_changes::is_read_only,
+    logging,
+    pinning::ManifestPlace,
+};
+
+/// Over all takedowns of a manifest. It bounds the files, and so the time that every launch spends on them.
+pub const MOST_KEYS: usize = 1_000_000;
+/// What they may take in a job's record. Every job must have room for them, also one that keeps its record in etcd.
+const MOST_RECORD_BYTES: usize = 1_000_000;
+
+pub const BEYOND_THE_CAP: &str =
+    "leave the samples out of a view, with `reshuffle index --block FILE --view NAME`, and begin jobs on that";
+
+impl Kind for Takedown {
+    const STEM: &str = "takedown-";
+    const WITNESS_STEM: &str = "taken-";
+    const SERIES: &str = "this manifest's takedowns";
+    const CONTENT: &str = "a takedown";
+    const IF_LOST: &str = "put it back or, if it is lost, write {} into a file of that name and repeat that takedown";
+
+    fn is_valid(&self) -> bool {
+        self.is_valid()
+    }
+}
+
+/// The takedowns were not changed, and would not be by the same request.
+#[derive(Debug, thiserror::Error)]
+#[error("nothing was taken down, since {0}")]
+pub struct Refused(pub String);
+
+pub struct Takedowns {
+    manifest: ManifestPlace,
+    /// Beside each link on the way to the manifest, since it may be pointed at another, and last beside the manifest itself.
+    places: Vec<ChangeFiles<Takedown>>,
+}
+
+impl Takedowns {
+    /// Reads nothing yet.
+    pub fn beside(manifest: &ManifestPlace) -> Self {
+        let places = manifest.through_links().into_iter().map(ChangeFiles::beside).collect();
+        Self { manifest: manifest.clone(), places }
+    }
+
+    pub fn read(manifest: &ManifestPlace) -> Result<Self, CorpusError> {
+        let mut takedowns = Self::beside(manifest);
+        takedowns.catch_up().map(|()| takedowns)
+    }
+
+    /// As [`Self::read`], for a program that has always done with keys for the manifest alone. If these may read
+    /// nothing beside it, it warns, and goes by what it could read.
+    pub fn read_if_allowed(manifest: &ManifestPlace) -> Result<Self, CorpusError> {
+        let mut takedowns = Self::beside(manifest);
+        match takedowns.catch_up() {
+            Err(error) if error.awaits_other_keys() && takedowns.is_empty() && takedowns.is_hidden() => {
+                logging::warning(&format!("going on as if {manifest} had no takedowns: {error}"));
+            }
+            outcome => outcome?,
+        }
+        Ok(takedowns)
+    }
+
+    /// Whether no listing shows that there are any.
+    fn is_hidden(&self) -> bool {
+        !self.manifest.numbers_beside(Takedown::STEM).is_ok_and(|it| it.is_some_and(|it| !it.is_empty()))
+    }
+
+    /// Reads the files that have been written since the last call.
+    pub fn catch_up(&mut self) -> Result<(), CorpusError> {
+        self.places.iter_mut().try_for_each(ChangeFiles::catch_up)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all().is_empty()
+    }
+
+    /// Rises whenever a file is read.
+    pub fn version(&self) -> u64 {
+        self.places.iter().map(|it| it.files_read).sum()
+    }
+
+    /// The files that the next takedown will write. Until one of them exists, there is none that has not been read.
+    pub fn next_files(&self) -> Vec<ManifestPlace> {
+        self.places.iter().map(ChangeFiles::next_file).collect()
+    }
+
+    /// As [`Self::drops`], if that needs no manifest: all were made on the one with this digest.
+    pub fn drops_as_written(&self, digest: [u8; 32]) -> Option<Vec<SampleSet>> {
+        self.all().iter().map(|it| it.samples_in(digest).cloned()).collect()
+    }
+
+    /// One drop for each takedown that has samples of a job on this manifest or view. From now on the manifest also
+    /// does without the files that hold nothing else.
+    pub fn drops(&self, manifest: &Manifest) -> Result<Vec<SampleSet>, CorpusError> {
+        let in_whole = self.apply_to(manifest)?;
+        let mut drops = in_whole.iter().map(|it| manifest.ids_if_chosen(it)).collect::<Result<Vec<_>, _>>()?;
+        drops.retain(|it| !it.is_empty());
+        let is_held_out = |id: &&SampleId| id.0 >= manifest.sizes().samples();
+        if let Some(&held_out) = drops.iter().filter_map(|it| it.last()).find(is_held_out) {
+            return Err(CorpusError::unusable(
+                format!("the validation sample {}", quoted(&manifest.label(held_out)?.key)),
+                format!("was taken down from {}, and a validation split does not change", self.manifest),
+                "begin a job on a view without it, which `reshuffle index --block FILE --view NAME` makes",
+            ));
+        }
+        Ok(drops)
+    }
+
+    /// Tells the manifest which samples are taken down. Returns each takedown's, by their ids in the whole manifest.
+    pub fn apply_to(&self, manifest: &Manifest) -> Result<Vec<SampleSet>, CorpusError> {
+        let in_whole = Takedown::find_all(&self.all(), manifest.whole())?;
+        manifest.allow_for_takedowns(&in_whole);
+        Ok(in_whole)
+    }
+
+    /// For a launch on this manifest or view: its [drops](Self::drops). Fails if the job cannot have them.
+    pub fn admit(place: &ManifestPlace, manifest: &Manifest, has_readers: bool) -> Result<Vec<SampleSet>> {
+        // A launch with readers has already outlasted any denial, as it read the change files.
+        let read = || match if has_readers { Self::read(place) } else { Self::read_if_allowed(place) } {
+            Err(error) if error.awaits_other_keys() => Ok(Err(error)),
+            outcome => outcome.map(Ok),
+        };
+        let drops = outlasting_outages(|| false, read)??.drops(manifest)?;
+        let count = SampleSet::union(&drops).len();
+        ensure!(has_readers || count == 0, reshuffle_master::needs_readers(count, &place.to_string()));
+        ensure!(
+            count as u64 != manifest.sizes().samples(),
+            "all of the job's samples are taken down from {place}; give another --manifest or --view"
+        );
+        Ok(drops)
+    }
+
+    /// Lets checks of the corpus allow for the takedowns, as far as those can be read.
+    pub fn allow_for(place: Option<&ManifestPlace>, manifest: &Manifest) {
+        if let Some(Err(error)) = place.map(|it| Self::read(it)?.apply_to(manifest)) {
+            tracing::debug!("checking the corpus without its takedowns: {error}");
+        }
+    }
+
+    /// Returns how many of these samples of the `whole` manifest were not taken down yet, once the files durably have all.
+    pub fn add(&mut self, whole: &Manifest, samples: &SampleSet) -> Result<usize> {
+        self.catch_up()?;
+        let home = self.places.len() - 1;
+        let new = self.add_at(home, whole, samples)?;
+        for link in 0..home {
+            match self.add_at(link, whole, samples) {
+                Err(error) if is_read_only(&error) => {
+                    logging::warning(&format!("{error:#}; so do not point that link at another manifest"));
+                }
+                outcome => _ = outcome?,
+            }
+        }
+        Ok(new)
+    }
+
+    /// Each turn that does not end it has lost a number to another takedown.
+    fn add_at(&mut self, place: usize, whole: &Manifest, samples: &SampleSet) -> Result<usize> {
+        let (files, mut draft, mut written) = (&mut self.places[place], None::<Takedown>, 0);
+        let mut earlier = Vec::new();
+        files.catch_up()?;
+        ensure!(
+            files.takes_each_number_once()?,
+            Refused(format!(
+                "the store of {} cannot write a file only if it is new, so two takedowns could overwrite each \
+                 other; move the manifest, with the files beside it, to one with conditional writes or hard links",
+                self.manifest
+            ))
+        );
+        loop {
+            let unseen = Vec::from_iter(files.entries().skip(earlier.len()).map(|it| it.1));
+            earlier.extend(Takedown::find_all(&unseen, whole)?);
+            let down = HashSet::<&SampleId>::from_iter(earlier.iter().flat_map(|it| it.iter()));
+            let new = samples.retaining(|id| !down.contains(id));
+            if new.is_empty() {
+                return files.attest().map(|()| written);
+            }
+            check_the_cap(down.len(), &earlier, &new)?;
+            written = new.len();
+            let takedown = match draft.take().filter(|it| it.samples_in(whole.digest()) == Some(&new)) {
+                Some(same) => same,
+                None => Takedown::of(whole, new)?,
+            };
+            files.append(draft.insert(takedown))?;
+        }
+    }
+
+    fn all(&self) -> Vec<&Takedown> {
+        self.places.iter().rev().flat_map(ChangeFiles::entries).map(|it| it.1).collect()
+    }
+}
+
+fn check_the_cap(keys: usize, earlier: &[SampleSet], new: &SampleSet) -> Result<(), Refused> {
+    let bytes: usize = earlier.iter().chain(slice::from_ref(new)).map(SampleSet::record_bytes).sum();
+    let excess = match keys + new.len() {
+        keys if keys > MOST_KEYS => format!("would have {keys} keys, and may have {MOST_KEYS}"),
+        _ if bytes > MOST_RECORD_BYTES => {
+            format!("would take {bytes} bytes in each job's record, which has room for {MOST_RECORD_BYTES}")
+        }
+        _ => return Ok(()),
+    };
+    Err(Refused(format!("the manifest's takedowns {excess}; {BEYOND_THE_CAP}")))
+}
