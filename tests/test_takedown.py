@@ -64,7 +64,8 @@ def take_down(listing):
 
 def visible(corpus, manifest, **flags):
     with reshuffle.open(corpus, manifest, **flags) as data:
-        assert len(data) == len(keys := list(data.keys()))
+        keys = list(data.keys())
+        assert len(data) == len(keys)
     return set(keys)
 
 
@@ -164,7 +165,9 @@ def test_a_failed_write_is_not_confirmed(store, samples, url, listing):
     assert (done.returncode, "not confirmed" in done.stderr, "403" in done.stderr) == (1, True, True)
 
 
-def test_one_that_is_killed_at_any_request_is_whole_or_absent(store, folder, samples, url, listing, take_down):
+def test_one_that_is_killed_at_any_request_is_whole_or_absent(
+    store, folder, samples, url, listing, take_down
+):
     keys, outcomes = list(samples), set()
     for spared in range(100):
         for file in store.root.glob("job.take*"):
@@ -173,7 +176,7 @@ def test_one_that_is_killed_at_any_request_is_whole_or_absent(store, folder, sam
 
         def kill(_request, requests=requests, has_begun=has_begun):
             if next(requests, None) is None and has_begun.wait(PATIENCE_S):
-                taking.send_signal(signal.SIGKILL)  # noqa: B023
+                taking.send_signal(signal.SIGKILL)
                 return 503, b""
             return None
 
@@ -190,7 +193,9 @@ def test_one_that_is_killed_at_any_request_is_whole_or_absent(store, folder, sam
 
 
 @pytest.mark.parametrize("harm", ["missing", "damaged"])
-def test_a_file_that_is_lost_is_never_taken_for_none(tmp_path, store, folder, samples, manifest, take_down, harm):
+def test_a_file_that_is_lost_is_never_taken_for_none(
+    tmp_path, store, folder, samples, manifest, take_down, harm
+):
     take_down(manifest, list(samples)[:1])
     file = store.root / "job.takedown-1"
     file.unlink() if harm == "missing" else file.write_text(file.read_text().replace("samples", "sample5"))
@@ -220,7 +225,9 @@ def test_it_outlasts_indexing_anew_and_follows_samples_that_move(store, folder, 
     assert visible(folder, replaced) == {"b.jsonl#1", "b.jsonl#2", "c.jsonl#1"}
 
 
-def test_a_link_and_its_target_share_it_even_once_the_link_is_moved(tmp_path, folder, samples, path, take_down):
+def test_a_link_and_its_target_share_it_even_once_the_link_is_moved(
+    tmp_path, folder, samples, path, take_down
+):
     keys, link = list(samples), tmp_path / "link"
     link.symlink_to(path)
     take_down(link, keys[:1])

@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import contextlib
 import json
 import shutil
 import sys
@@ -11,8 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from torch.utils.data import DataLoader
 
-from cluster import PATIENCE_S, output_of, wait_until, write_corpus
-from cluster.flags import drop_flags
+import reshuffle
+from cluster import PATIENCE_S, Nodes, output_of, wait_until, write_corpus
 from recipes import TRAINER, command, launch, read, refusal
 from reshuffle.torch import Dataset
 from test_bad_files import tar_of
@@ -27,11 +28,15 @@ def keys_of(job, epoch):
     return {key for part in job.epoch(epoch).values() for key in part.keys}
 
 
-def test_running_jobs_and_views_lack_it_in_their_next_epoch(up, folder, samples, manifest, listing, take_down):
+def test_running_jobs_and_views_lack_it_in_their_next_epoch(
+    up, folder, samples, manifest, listing, take_down
+):
     keys = list(samples)
     output_of("index", folder, "--manifest", manifest, "--view", "odd", "--select", listing(keys[1::2]))
     whole = up(2, "--job", "whole", "--manifest", manifest, "--readers", 4, corpus=folder)
-    view = up(1, "--manifest", manifest, "--view", "odd", "--readers", 2, "--transport", "peers", corpus=folder)
+    view = up(
+        1, "--manifest", manifest, "--view", "odd", "--readers", 2, "--transport", "peers", corpus=folder
+    )
     held = whole.epoch(0)["w0"]
     assert keys_of(view, 0) == set(keys[1::2])
     for epoch, gone in enumerate([1, 4, 9], start=1):
@@ -39,7 +44,6 @@ def test_running_jobs_and_views_lack_it_in_their_next_epoch(up, folder, samples,
         if epoch == 1:
             assert list(held) == [samples[key] for key in held.keys]
         if epoch == 3:
-            drop_flags(view, "m0", "--corpus", "--manifest", "--view")
             view.kill("m0")
             view.restart("m0")
             whole.wipe("m0")
@@ -48,7 +52,9 @@ def test_running_jobs_and_views_lack_it_in_their_next_epoch(up, folder, samples,
     assert len(whole.status()["spec"]["grid"]["removals"]) == 3
 
 
-def test_later_jobs_on_several_sources_do_without_the_deleted_files(tmp_path, store, folder, listing, take_down):
+def test_later_jobs_on_several_sources_do_without_the_deleted_files(
+    tmp_path, store, folder, listing, take_down
+):
     corpus = under("a", write_corpus(folder / "a", 30)) | under("b", write_corpus(folder / "b", 9))
     (folder / "c").mkdir()
     for name in "xy":
@@ -69,7 +75,9 @@ def test_later_jobs_on_several_sources_do_without_the_deleted_files(tmp_path, st
     assert "y.jsonl" in refusal("run", *flags, "--readers", 4, "--dir", tmp_path / "second", "--", "true")
 
 
-def test_a_job_without_readers_is_refused_unless_its_view_blocks_them(tmp_path, folder, samples, path, listing):
+def test_a_job_without_readers_is_refused_unless_its_view_blocks_them(
+    tmp_path, folder, samples, path, listing
+):
     flags, gone = ["--corpus", folder, "--manifest", path], listing(list(samples)[:2])
     taking = f"takedown --manifest {path} --keys {gone}"
     done = command("run", *flags, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 0, taking, 1)
@@ -81,7 +89,9 @@ def test_a_job_without_readers_is_refused_unless_its_view_blocks_them(tmp_path, 
     assert set(keys) == set(list(samples)[2:])
 
 
-def test_a_release_costs_one_request_and_goes_on_without_the_store(up, store, folder, samples, url, take_down):
+def test_a_release_costs_one_request_and_goes_on_without_the_store(
+    up, store, folder, samples, url, take_down
+):
     job, keys = up(1, "--manifest", url, "--readers", 2, corpus=folder), list(samples)
     job.epoch(0)
     asked, is_back = [], threading.Event()
@@ -126,15 +136,26 @@ def test_a_jobs_own_changes_go_with_it_and_others_are_warned(tmp_path, folder, s
         return f"takedown --manifest {path} --keys {listing(some)}"
 
     trunk = f"corpus {tmp_path}/trunk/m0/trunk"
-    steps = [taking(keys[:2]), f"{trunk} drop --keys {listing(keys[1:5])}", f"{trunk} add more={tmp_path}/more"]
+    steps = [
+        taking(keys[:2]),
+        f"{trunk} drop --keys {listing(keys[1:5])}",
+        f"{trunk} add more={tmp_path}/more",
+    ]
     left = {*keys[5:], *more} - {keys[9]}
     assert run("trunk", 0, *steps, taking([keys[4], keys[9]]), 1)[0] == left
     again, log = run("new", 1)
     assert (again, "has dropped" in log) == (left, False)
     branch, log = run("branch", 1, name="branch")
-    assert (branch, "the job trunk" in log, "has dropped 2 samples" in log) == (left - {*more} | {*keys[2:4]}, True, True)
+    assert (branch, "the job trunk" in log, "has dropped 2 samples" in log) == (
+        left - {*more} | {*keys[2:4]},
+        True,
+        True,
+    )
     output_of("index", folder, "--manifest", path, "--view", "odd", "--select", listing(keys[1::2]))
-    assert f'1 samples that this job trains on, such as "{keys[3]}"' in run("view", 0, name="odd", view=["--view", "odd"])[1]
+    assert (
+        f'1 samples that this job trains on, such as "{keys[3]}"'
+        in run("view", 0, name="odd", view=["--view", "odd"])[1]
+    )
 
 
 def test_takedowns_alone_tie_no_name_to_a_jobs_settings(tmp_path, folder, samples, path, take_down):
@@ -165,17 +186,19 @@ def test_a_branch_resumes_exactly_from_a_checkpoint_before_it(up, folder, sample
 
 
 @pytest.mark.parametrize("kept_as", ["staged", "mirrored"])
-def test_its_bytes_leave_the_disks_and_its_files_may_go_at_once(up, tmp_path, store, folder, take_down, kept_as):
+def test_its_bytes_leave_the_disks_and_its_files_may_go_at_once(
+    up, tmp_path, store, folder, take_down, kept_as
+):
     names = [f"{it}.tar" + ".gz" * (kept_as == "staged") for it in "01"]
     members = [write_shard(folder, name) for name in names]
-    for name, own in zip(names, members, strict=True):
-        if kept_as == "mirrored":
-            (folder / name).write_bytes(tar_of({f"{number}.bin": it for number, it in enumerate(own)}))
+    if kept_as == "mirrored":  # only a corpus of some megabytes is
+        for name, own in zip(names, members, strict=True):
+            padded = {f"{number}.bin": it.ljust(250_000, b".") for number, it in enumerate(own)}
+            (folder / name).write_bytes(tar_of(padded))
     with serving(folder) as bucket:
         corpus = f"{bucket.url}/{{0..1}}.tar" if kept_as == "mirrored" else folder
-        flags = ["--manifest", store.root / "job", "--staging", tmp_path / "staging"]
-        output_of("index", corpus, *flags)
-        job, gone = up(2, *flags, "--readers", 2, corpus=corpus), members[0] + members[1][:5]
+        flags = ["--manifest", f"{store.url}/job", "--staging", tmp_path / "staging", "--readers", 2]
+        job, gone = up(2, *flags, corpus=corpus), members[0] + members[1][:5]
         assert len(read(job, 0)) == 40
         wait_until(lambda: holders(tmp_path / "staging", members[1][:5]), "the sender has its copies")
         take_down(store.root / "job", [f"{names[it // 20]}/{it % 20}" for it in range(25)])
@@ -188,3 +211,60 @@ def test_its_bytes_leave_the_disks_and_its_files_may_go_at_once(up, tmp_path, st
         job.restart("s0")
         job.wipe("w1")
         assert len(read(job, 3)) == 15
+
+
+def test_a_sender_also_erases_what_its_view_has_not_chosen(up, tmp_path, store, folder, listing, take_down):
+    members, keys = write_shard(folder), [f"all.tar.gz/{number}" for number in range(20)]
+    flags = ["--manifest", store.root / "job", "--staging", tmp_path / "staging", "--view", "most"]
+    output_of("index", folder, *flags, "--block", listing(keys[:3]))
+    job = up(1, *flags, corpus=folder)
+    assert keys_of(job, 0) == set(keys[3:])
+    assert holders(tmp_path / "staging", members[:2])
+    take_down(store.root / "job", keys[:2])
+    wait_until(lambda: not holders(tmp_path / "staging", members[:2]), "the sender has erased them")
+    job.wipe("w0")
+    assert len(read(job, 1)) == 17
+
+
+@pytest.mark.parametrize("readers", [[], ["--readers", 2]])
+def test_a_blank_master_with_no_corpus_finds_it_by_the_record(
+    tmp_path, folder, samples, path, listing, take_down, readers
+):
+    keys, nodes = list(samples), Nodes(tmp_path)
+    output_of("index", folder, "--manifest", path, "--view", "odd", "--select", listing(keys[1::2]))
+    corpus = ["--corpus", folder, "--manifest", path, "--view", "odd"]
+    master = [
+        "--job",
+        "ours",
+        "--dir",
+        "m0",
+        "--listen",
+        nodes.address,
+        "--workers",
+        1,
+        "--transport",
+        "peers",
+        *readers,
+    ]
+    with contextlib.closing(nodes):
+        nodes.start("master", "m0", *master, *corpus)
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        assert keys_of(nodes, 0) == set(keys[1::2])
+        nodes.stop("m0", wiped=True)
+        nodes.start("master", "m0", *master)
+        take_down(path, keys[:1])
+        assert keys_of(nodes, 1) == set(keys[1::2])
+        take_down(path, keys[:4])
+        if readers:
+            assert keys_of(nodes, 2) == set(keys[5::2])
+        else:
+            wait_until(lambda: times_out(nodes, 2) and nodes.processes.ended(), "the master has refused")
+            nodes.await_log("m0", "--block")
+
+
+def times_out(nodes, epoch):
+    with pytest.raises(reshuffle.Timeout):
+        nodes.epoch(epoch, timeout=2)
+    return True

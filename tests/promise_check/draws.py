@@ -1,8 +1,8 @@
 """The rules on what a job with readers draws: steps, weighted sources, and changes of the corpus."""
 
 import collections
-import itertools
 import functools
+import itertools
 import math
 
 

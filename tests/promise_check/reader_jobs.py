@@ -54,7 +54,9 @@ class Curator:
         # The first ten are empty or twins, or other faults write to them.
         self.droppable = [key for key in list(self.paths)[10:] if corpus[key][1] >= MARK.stop]
         self.additions, self.began, self.first = 0, float("inf"), set(self.paths)
-        files = (str(it.relative_to(job.root / "corpus")) for it in job.root.glob("corpus/train/*") if it.is_file())
+        files = (
+            str(it.relative_to(job.root / "corpus")) for it in job.root.glob("corpus/train/*") if it.is_file()
+        )
         self.unchosen = sorted(set(files) - self.first)
 
     def change(self, masters=None, drops=()):

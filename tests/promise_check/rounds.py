@@ -1030,7 +1030,14 @@ MAY_SPLIT = [rollback, remove_half, liar, replaced]  # What follows these in the
 
 
 def suits(play, settings):
-    if play in (corpus_changes, corpus_then_die, corpus_then_restart, cut_off_drop, bad_files_dropped, takedowns):
+    if play in (
+        corpus_changes,
+        corpus_then_die,
+        corpus_then_restart,
+        cut_off_drop,
+        bad_files_dropped,
+        takedowns,
+    ):
         return settings["changes"]
     if play is staged_again:
         return settings["bad_rows"]

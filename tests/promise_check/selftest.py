@@ -152,6 +152,7 @@ def doctored_draws():
     alone = [*first, event("members", 16, began=15, verb="remove", names=["w1"], code=0, text="")]
     alone += stepped(20, 1, steps, ["w0"])
     drop = event("corpus", 16, began=15, verb="drop", keys=KEYS[:1], code=0, from_epoch=1)
+    takedown = event("corpus", 16, began=15, verb="drop", keys=KEYS[:1], code=0, is_takedown=True)
     add = drop | {"verb": "add", "keys": {"new/0": ["new/0", 1000]}, "source": "new", "weight": 1}
     resume = [event("fault", t, what=it, hosts=[], silences=[]) for t, it in [(17, "power cut"), (18, "")]]
     late, other_is_late = (

@@ -72,8 +72,8 @@ pub use key::quoted;
 pub use key_list::{KeyList, Listed};
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
-    MAX_BAD_ROWS, Manifest, SharedManifest, Takedown, default_manifest_path, earlier_manifest_paths, key_under, locate,
-    staging_path,
+    MAX_BAD_ROWS, Manifest, SharedManifest, Takedown, default_manifest_path, earlier_manifest_paths,
+    key_under, locate, staging_path,
 };
 pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;
@@ -83,8 +83,8 @@ pub use serving::{open, open_among, stage};
 pub use share_sizes::{ShareSize, ShareSizes};
 pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing, expect_reads};
 pub use source::{
-    ObjectLookout, Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
-    store_requests,
+    ObjectLookout, Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes,
+    store_pace, store_requests,
 };
 pub use staging::{
     Erasure, RoomKeeper, WorkerRoom, claim_copies, delete_unused_copies, is_on_a_local_disk, mirror_beside,

@@ -19,14 +19,15 @@ use reshuffle_corpus::{
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_program::{
-    takedowns::Takedowns, other_jobs::OwnDrops,
     corpus::{CorpusSpec, describe_validation},
     indexing,
     job_corpus::JobManifests,
     kept_changes::{self, KeptChanges},
     logging,
+    other_jobs::OwnDrops,
     pinning::{self, ManifestPlace},
     ports::claim_port,
+    takedowns::Takedowns,
     units::show_bytes,
 };
 use reshuffle_shell::ledger::FileLedger;
@@ -131,7 +132,8 @@ impl Launch {
             let kept = if has_readers { read()? } else { Default::default() };
             let takedowns = &Takedowns::admit(place, &manifest, has_readers)?;
             if roles.has(NodeKind::Master) {
-                OwnDrops { job: &self.args.job, recorded: &stored.changed, takedowns }.warn_of_others(&kept, place, &manifest);
+                OwnDrops { job: &self.args.job, recorded: &stored.changed, takedowns }
+                    .warn_of_others(&kept, place, &manifest);
             }
             kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
             let resumed = Vec::from_iter(earlier_jobs.iter().filter(|it| self.resumes(it, &manifest)));

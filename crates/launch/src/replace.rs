@@ -5,10 +5,11 @@ use std::{env, net::SocketAddr, path::Path};
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest, Strays, is_a_bare_folder};
 use reshuffle_master::identity::{Samples, Verdict};
-use reshuffle_program::{takedowns::Takedowns, 
+use reshuffle_program::{
     corpus::CorpusSpec,
     kept_changes,
     pinning::{self, ManifestPlace},
+    takedowns::Takedowns,
 };
 use reshuffle_shell::{addresses, security::Security};
 use reshuffle_wire::{

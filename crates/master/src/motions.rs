@@ -143,7 +143,10 @@ impl Master {
         if !self.may_decide() || self.council.excess_of_changes().is_some() {
             return None;
         }
-        let release = self.director.release_if_confirmed(now).filter(|_| self.is_settled() && self.may_release_past_takedowns(now));
+        let release = self
+            .director
+            .release_if_confirmed(now)
+            .filter(|_| self.is_settled() && self.may_release_past_takedowns(now));
         let (name, is_founding) = (self.council.job_name().cloned(), self.council.latest().is_none());
         let decided = match self.council.decisions_to_build_on() {
             Some(decided) => Decisions { name, ..decided },

@@ -97,7 +97,13 @@ impl Master {
             return None;
         }
         watch.looks_begun += 1;
-        Some(Look { place, corpus, is_urgent, is_thorough: !is_urgent || watch.is_awaited, number: watch.looks_begun })
+        Some(Look {
+            place,
+            corpus,
+            is_urgent,
+            is_thorough: !is_urgent || watch.is_awaited,
+            number: watch.looks_begun,
+        })
     }
 
     /// The store has answered that look, and has a takedown that is yet to be read.

@@ -31,7 +31,8 @@ impl Kind for Entry {
     const WITNESS_STEM: &str = "made-";
     const SERIES: &str = "the changes of this manifest's jobs";
     const CONTENT: &str = "a job's changes of its corpus";
-    const IF_LOST: &str = "put it back or, if it was of a job that is over, write {} into a file of that name";
+    const IF_LOST: &str =
+        "put it back or, if it was of a job that is over, write {} into a file of that name";
 
     fn is_valid(&self) -> bool {
         self.settings.is_valid()
@@ -194,7 +195,9 @@ impl<E: Kind> ChangeFiles<E> {
 
     #[allow(clippy::option_option, reason = "a file may be missing, or a placeholder")]
     fn read(&self, number: usize) -> Result<Option<Option<E>>, CorpusError> {
-        let Some(bytes) = self.manifest.read_beside(&format!("{}{number}", E::STEM))? else { return Ok(None) };
+        let Some(bytes) = self.manifest.read_beside(&format!("{}{number}", E::STEM))? else {
+            return Ok(None);
+        };
         if bytes.trim_ascii() == PLACEHOLDER {
             return Ok(Some(None));
         }

@@ -54,9 +54,7 @@ pub fn start(
 ) -> Eraser {
     let progress =
         Arc::new(Mutex::new(Progress { task_done: 0, report: Default::default(), moved_at: None }));
-    // `reshuffle index` stages in the cache, whatever the job is given.
-    let mut roots = Vec::from_iter(staging_root.into_iter().chain([default_staging_root()]));
-    roots.dedup();
+    let roots = staging_roots(staging_root);
     let sweeper = Sweeper { roots, progress: progress.clone(), beforehand: Box::new(beforehand) };
     let ((tell, tasks), span) = (mpsc::channel(), tracing::Span::current());
     thread::spawn(move || span.in_scope(|| sweeper.run(&tasks, open)));
@@ -87,6 +85,13 @@ pub fn start(
             ErasureReport { serial: 0, ..progress.report.clone() }
         }
     })
+}
+
+/// `reshuffle index` stages in the cache, whatever the job is given.
+pub(crate) fn staging_roots(given: Option<PathBuf>) -> Vec<PathBuf> {
+    let mut roots = Vec::from_iter(given.into_iter().chain([default_staging_root()]));
+    roots.dedup();
+    roots
 }
 
 type Beforehand = Box<dyn Fn(&[SampleId]) + Send>;

@@ -53,8 +53,8 @@ pub struct ChangedJobs {
     pub own: Vec<JobSpec>,
     /// Unnamed ones that this name has not adopted yet. A named launch adopts one only if a machine has its record.
     pub unadopted: Vec<JobSpec>,
-    /// Each file that has a drop, whichever job it is of.
-    pub(crate) drops_of_any_job: Vec<(Option<JobName>, JobSpec)>,
+    /// The files that have drops under another name, or under none.
+    pub(crate) drops_of_others: Vec<(Option<JobName>, JobSpec)>,
 }
 
 impl ChangedJobs {
@@ -99,10 +99,14 @@ impl KeptChanges {
         kept.catch_up()?;
         let is_unadopted = |spec: &JobSpec| kept.entries_of(name, spec).next().is_none();
         let unadopted = kept.jobs(None).flatten().filter(is_unadopted).collect();
-        let with_drops = kept.entries().map(|it| it.1).filter(|it| !it.settings.removals().is_empty());
-        let drops_of_any_job = with_drops.map(|it| (filed_as(it.job.as_ref()).cloned(), it.settings.clone())).collect();
+        let with_drops = kept
+            .entries()
+            .map(|it| it.1)
+            .filter(|it| !it.settings.removals().is_empty() && (name.is_none() || it.job.as_ref() != name));
+        let drops_of_others =
+            with_drops.map(|it| (filed_as(it.job.as_ref()).cloned(), it.settings.clone())).collect();
         let own = kept.jobs(name).collect::<Result<_, _>>()?;
-        Ok(ChangedJobs { name: name.cloned(), own, unadopted, drops_of_any_job })
+        Ok(ChangedJobs { name: name.cloned(), own, unadopted, drops_of_others })
     }
 
     /// As [`Self::read`], for a launch. It outlasts an outage, but not a denial that stays.

@@ -22,6 +22,7 @@ pub mod security;
 pub mod settings;
 pub mod sharing;
 pub mod takedowns;
+pub mod unchosen_eraser;
 pub mod units;
 pub mod views;
 

@@ -6,7 +6,12 @@ use reshuffle_corpus::{Manifest, quoted};
 use reshuffle_master::identity::Job;
 use reshuffle_plan::{JobSpec, SampleId, grid::SampleSet};
 
-use crate::{flags::JobFlags, kept_changes::{ChangedJobs, KeptChanges}, logging, pinning::ManifestPlace};
+use crate::{
+    flags::JobFlags,
+    kept_changes::{ChangedJobs, KeptChanges},
+    logging,
+    pinning::ManifestPlace,
+};
 
 /// What a launch knows of the samples that its job has dropped.
 pub struct OwnDrops<'a> {
@@ -19,12 +24,18 @@ pub struct OwnDrops<'a> {
 impl OwnDrops<'_> {
     /// A job without readers has not read the change files into `kept`, and does not depend on them.
     pub fn warn_of_others(&self, kept: &ChangedJobs, place: &ManifestPlace, manifest: &Manifest) {
-        let unread = self.job.grid.key().is_none().then(|| KeptChanges::read(place, None).unwrap_or_default());
+        let unread =
+            self.job.grid.key().is_none().then(|| KeptChanges::read(place, None).unwrap_or_default());
         let kept = unread.as_ref().unwrap_or(kept);
-        let own = kept.own.iter().chain(self.recorded).filter(|it| self.job.gives(Job::of(it), manifest));
+        let own = kept
+            .own
+            .iter()
+            .chain(&kept.unadopted)
+            .chain(self.recorded)
+            .filter(|it| self.job.gives(Job::of(it), manifest));
         let own = own.flat_map(JobSpec::removals).map(|it| &it.samples);
         let (own, mut by_job) = (SampleSet::union(own.chain(self.takedowns)), BTreeMap::<_, Vec<_>>::new());
-        for (name, spec) in &kept.drops_of_any_job {
+        for (name, spec) in &kept.drops_of_others {
             let drops = spec.removals().iter().map(|it| &it.samples);
             by_job.entry((name.as_ref().map(|it| it.as_str()), spec.corpus)).or_default().extend(drops);
         }
@@ -45,12 +56,19 @@ impl OwnDrops<'_> {
 }
 
 /// `None` unless their manifest, which has this digest, is ours, its parent or another view of that.
-fn in_our_ids(theirs: SampleSet, corpus: [u8; 32], place: &ManifestPlace, ours: &Manifest) -> Option<SampleSet> {
+fn in_our_ids(
+    theirs: SampleSet,
+    corpus: [u8; 32],
+    place: &ManifestPlace,
+    ours: &Manifest,
+) -> Option<SampleSet> {
     if corpus == ours.digest() {
         return Some(theirs);
     }
     let whole = Some(ours.whole().clone()).filter(|it| it.digest() == corpus);
-    let other = whole.or_else(|| place.find_beside(corpus)).filter(|it| it.whole().digest() == ours.whole().digest())?;
+    let other = whole
+        .or_else(|| place.find_beside(corpus))
+        .filter(|it| it.whole().digest() == ours.whole().digest())?;
     let first = theirs.iter().filter(|it| it.0 < other.sizes().samples());
     let in_whole: Result<Vec<SampleId>, _> = first.map(|&id| other.id_in_whole(id)).collect();
     ours.ids_if_chosen(&in_whole.ok()?.into_iter().collect()).ok()

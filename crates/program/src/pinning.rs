@@ -13,7 +13,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use reshuffle_corpus::{CorpusError, Location, Manifest, ObjectLookout, SharedManifest, Strays, set_aside_from};
+use reshuffle_corpus::{
+    CorpusError, Location, Manifest, ObjectLookout, SharedManifest, Strays, set_aside_from,
+};
 use reshuffle_folder::{create_anew, create_parents, open_input};
 use reshuffle_vetting::vetter;
 use reshuffle_wire::status::CorpusPaths;

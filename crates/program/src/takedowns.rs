@@ -20,15 +20,15 @@ pub const MOST_KEYS: usize = 1_000_000;
 /// What they may take in a job's record. Every job must have room for them, also one that keeps its record in etcd.
 const MOST_RECORD_BYTES: usize = 1_000_000;
 
-pub const BEYOND_THE_CAP: &str =
-    "leave the samples out of a view, with `reshuffle index --block FILE --view NAME`, and begin jobs on that";
+pub const BEYOND_THE_CAP: &str = "leave the samples out of a view, with `reshuffle index --block FILE --view NAME`, and begin jobs on that";
 
 impl Kind for Takedown {
     const STEM: &str = "takedown-";
     const WITNESS_STEM: &str = "taken-";
     const SERIES: &str = "this manifest's takedowns";
     const CONTENT: &str = "a takedown";
-    const IF_LOST: &str = "put it back or, if it is lost, write {} into a file of that name and repeat that takedown";
+    const IF_LOST: &str =
+        "put it back or, if it is lost, write {} into a file of that name and repeat that takedown";
 
     fn is_valid(&self) -> bool {
         self.is_valid()
@@ -104,7 +104,8 @@ impl Takedowns {
     /// does without the files that hold nothing else.
     pub fn drops(&self, manifest: &Manifest) -> Result<Vec<SampleSet>, CorpusError> {
         let in_whole = self.apply_to(manifest)?;
-        let mut drops = in_whole.iter().map(|it| manifest.ids_if_chosen(it)).collect::<Result<Vec<_>, _>>()?;
+        let mut drops =
+            in_whole.iter().map(|it| manifest.ids_if_chosen(it)).collect::<Result<Vec<_>, _>>()?;
         drops.retain(|it| !it.is_empty());
         let is_held_out = |id: &&SampleId| id.0 >= manifest.sizes().samples();
         if let Some(&held_out) = drops.iter().filter_map(|it| it.last()).find(is_held_out) {

@@ -83,7 +83,8 @@ impl ManifestPlace {
         let whole = self.open_privately().ok();
         let replaced = whole.as_ref().and_then(|it| it.predecessor(digest)).map(Self::Path);
         let names = iter::once_with(|| self.endings_beside(STEM).ok().flatten().unwrap_or_default());
-        let others = replaced.into_iter().chain(names.flatten().map(|it| self.beside(&format!("{STEM}{it}"))));
+        let others =
+            replaced.into_iter().chain(names.flatten().map(|it| self.beside(&format!("{STEM}{it}"))));
         whole.into_iter().chain(others.flat_map(|it| it.open_privately())).find(|it| it.digest() == digest)
     }
 

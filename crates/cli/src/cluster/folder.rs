@@ -15,11 +15,11 @@ use reshuffle_folder::{ClaimError, Folder, overwrite};
 use reshuffle_master::identity::{Difference, Request, Samples, Verdict};
 use reshuffle_plan::SchemeKind;
 use reshuffle_program::{
-    takedowns::Takedowns,
     corpus::CorpusSpec,
     host, indexing,
     kept_changes::{COPY_MARK, COPYS_NEXT_EPOCH, TO_FIND_THE_MANIFEST, without_suffix},
     logging, pinning,
+    takedowns::Takedowns,
 };
 use reshuffle_shell::ledger::{
     FileLedger,

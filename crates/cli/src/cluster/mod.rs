@@ -24,7 +24,6 @@ use reshuffle_master::identity::GivesUp;
 use reshuffle_monitor::announce_when_blocked;
 use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_program::{
-    takedowns::Takedowns, other_jobs::OwnDrops,
     advice::Adviser,
     corpus::CorpusSpec,
     flags::{JobFlags, JobNameFlag, MetricsFlag, NodeFlags, Transport},
@@ -35,7 +34,9 @@ use reshuffle_program::{
         FollowerFlags, MasterSettings, NodeCorpus, NodeEntry, NodeSettings, RelaySettings, Restarts,
         SenderSettings, Supervisor, WorkerSettings,
     },
+    other_jobs::OwnDrops,
     pinning::ManifestPlace,
+    takedowns::Takedowns,
 };
 use reshuffle_shell::{
     operator::{self, OperatorError},

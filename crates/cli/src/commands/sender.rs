@@ -1,7 +1,7 @@
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
 use reshuffle_launch::LocalWorker;
-use reshuffle_program::{host, job_corpus::JobManifests, nodes::SenderSettings};
+use reshuffle_program::{host, job_corpus::JobManifests, nodes::SenderSettings, unchosen_eraser};
 use reshuffle_samples::Corpus;
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
@@ -73,6 +73,9 @@ pub fn run(args: SenderSettings) -> Result<()> {
     let sizes = manifest.sizes().clone();
     let on_demand = if manifest.is_too_sparse_for_mirrors() { drop } else { reshuffle_corpus::expect_reads };
     let reader = shared.map_or_else(open, Ok)?;
+    if let Some(place) = args.corpus.pinned()?.filter(|_| manifest.is_view()) {
+        unchosen_eraser::start(place, manifest.clone(), corpus.staging_root.clone());
+    }
     let manifests = JobManifests::new(manifest, Some(corpus.location.clone()), args.corpus.pinned()?);
     let (reader, on_goal, eraser) = ChangingCorpus::start(reader, manifests, corpus.staging_root.clone());
 

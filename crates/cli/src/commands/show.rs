@@ -12,7 +12,6 @@ use reshuffle_plan::{
     grid::{Grid, Order, Reader, Step},
 };
 use reshuffle_program::{
-    takedowns::Takedowns,
     corpus::CorpusSpec,
     flags::{self, CorpusFlags, JobFlags, JobNameFlag},
     indexing,
@@ -21,6 +20,7 @@ use reshuffle_program::{
     logging,
     pinning::ManifestPlace,
     reached::Reached,
+    takedowns::Takedowns,
 };
 use reshuffle_vetting::vetter;
 
@@ -75,7 +75,8 @@ pub fn run(args: Args) -> Result<()> {
     args.job.check_view(&manifest)?;
     let spec = settings(&args, &manifest)?;
     flags::check_spec(&spec)?;
-    let takedowns = args.corpus.manifest.as_ref().map(|it| Takedowns::read(it)?.drops(&manifest)).transpose()?;
+    let takedowns =
+        args.corpus.manifest.as_ref().map(|it| Takedowns::read(it)?.drops(&manifest)).transpose()?;
     let spec = spec.with_takedowns(&takedowns.unwrap_or_default(), 0);
 
     // A drop leaves a hole and moves no other sample, so the order without drops has each where it would have been.

@@ -7,11 +7,11 @@ use reshuffle_plan::{
     grid::{Dealing, Grid, Order},
 };
 use reshuffle_program::{
-    takedowns::Takedowns,
     flags,
     job_corpus::JobManifests,
     kept_changes::{KeptChanges, is_or_was_a_copy},
     pinning::ManifestPlace,
+    takedowns::Takedowns,
     views::ViewName,
 };
 use reshuffle_wire::status::Status;
@@ -144,13 +144,21 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// Even a leader takes a takedown in only some seconds later. But this machine need not see its manifest.
-fn with_takedowns(spec: JobSpec, status: &Status, given: Option<&ManifestPlace>, manifest: &Manifest) -> Result<JobSpec> {
+fn with_takedowns(
+    spec: JobSpec,
+    status: &Status,
+    given: Option<&ManifestPlace>,
+    manifest: &Manifest,
+) -> Result<JobSpec> {
     let recorded = status.home.as_deref().and_then(ManifestPlace::recorded_as);
-    let own = ManifestPlace::pinned_in(&status.corpus).or(recorded).filter(|_| status.leads || given.is_none());
+    let own =
+        ManifestPlace::pinned_in(&status.corpus).or(recorded).filter(|_| status.leads || given.is_none());
     own.iter().chain(given).filter(|_| spec.grid.is_some()).try_fold(spec.clone(), |spec, place| {
         match Takedowns::read(place).and_then(|it| it.drops(manifest)) {
             Err(error) if status.leads => {
-                reshuffle_program::logging::warning(&format!("going by the master's takedowns, since {error}"));
+                reshuffle_program::logging::warning(&format!(
+                    "going by the master's takedowns, since {error}"
+                ));
                 Ok(spec)
             }
             drops => Ok(spec.with_takedowns(&drops?, 0)),

@@ -54,7 +54,8 @@ fn is_a_working_copy(path: &Path) -> bool {
     let Ok(path) = fs::canonicalize(path) else { return false };
     let has_beside = |name| path.with_file_name(name).exists();
     fs::canonicalize(manifest_cache()).is_ok_and(|cache| path.starts_with(cache))
-        || path.ends_with("manifest") && ["reshuffle.run", "worker/reshuffle.data"].into_iter().any(has_beside)
+        || path.ends_with("manifest")
+            && ["reshuffle.run", "worker/reshuffle.data"].into_iter().any(has_beside)
 }
 
 /// Each with the first line or row that has it. It stops at the cap, so that no list can fill the memory.
@@ -76,7 +77,8 @@ fn find(whole: &Manifest, listed: HashMap<Vec<u8>, u64>, list: &KeyList) -> Resu
     let found = JobManifests::new(whole.clone(), None, None).find_keys(&keys)?;
     let unknown = Vec::from_iter((0..keys.len()).filter(|&at| found[at].is_none()));
     if let Some(&first) = unknown.iter().min_by_key(|&&at| places[at]) {
-        let more = if unknown.len() > 1 { format!(", nor {} more", unknown.len() - 1) } else { String::new() };
+        let more =
+            if unknown.len() > 1 { format!(", nor {} more", unknown.len() - 1) } else { String::new() };
         bail!(Refused(format!(
             "the manifest has no training sample {} ({}){more}; correct {}",
             quoted(&keys[first]),

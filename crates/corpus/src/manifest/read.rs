@@ -149,7 +149,17 @@ impl Manifest {
     pub(super) fn of_view(path: &Path, file: Arc<fs::File>, summary: Summary, view: View) -> Self {
         let (path, allowance, taken_down) = (path.into(), OnceLock::new(), OnceLock::new());
         let (bytes, parts, view) = (0..u64::MAX, Vec::new(), Some(view));
-        Self(Arc::new(Opened { path, file, bytes, parts, view, version: VERSION, summary, allowance, taken_down }))
+        Self(Arc::new(Opened {
+            path,
+            file,
+            bytes,
+            parts,
+            view,
+            version: VERSION,
+            summary,
+            allowance,
+            taken_down,
+        }))
     }
 
     /// Writes this very manifest, whatever lies at its path by now. Returns its length.

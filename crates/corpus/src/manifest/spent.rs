@@ -51,7 +51,9 @@ impl Manifest {
         for both in training.iter().zip(validation).filter(|_| !ids.is_empty()) {
             let samples = [both.0, both.1].into_iter().flat_map(|span| {
                 let later = ids[ids.partition_point(|&id| id < span.first_id)..].iter();
-                later.map(|id| id - span.first_id + span.own_ids.start).take_while(|&id| id < span.own_ids.end)
+                later
+                    .map(|id| id - span.first_id + span.own_ids.start)
+                    .take_while(|&id| id < span.own_ids.end)
             });
             let samples = samples.map(SampleId).collect();
             _ = both.0.manifest.0.taken_down.set(TakenDown { samples, spent_files: Default::default() });
@@ -72,7 +74,9 @@ impl Manifest {
         self.0.allowance.get().is_some_and(|it| it.spent_files.contains(path))
             || self.0.taken_down.get().is_some_and(|it| {
                 // A manifest that cannot be read excuses no file, and whoever reads it next says why.
-                it.spent_files.get_or_init(|| self.files_of_only(&it.samples).unwrap_or_default()).contains(path)
+                it.spent_files
+                    .get_or_init(|| self.files_of_only(&it.samples).unwrap_or_default())
+                    .contains(path)
             })
     }
 

@@ -17,7 +17,10 @@ use std::{
     sync::Arc,
 };
 
-use reshuffle_plan::{SampleId, SizeProfile, grid::{GridSpec, SampleSet}};
+use reshuffle_plan::{
+    SampleId, SizeProfile,
+    grid::{GridSpec, SampleSet},
+};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -177,7 +180,8 @@ impl Manifest {
         if !self.is_view() {
             return Ok(in_whole.clone());
         }
-        let mut to_search = Vec::from_iter(self.ascending_ranges().into_iter().map(|ids| (ids, &in_whole[..])));
+        let mut to_search =
+            Vec::from_iter(self.ascending_ranges().into_iter().map(|ids| (ids, &in_whole[..])));
         let mut chosen = Vec::new();
         while let Some((ids, wanted)) = to_search.pop() {
             if ids.end - ids.start <= IDS_A_READ {

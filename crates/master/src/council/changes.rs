@@ -59,7 +59,8 @@ impl Council {
 
     /// Whether the latest record is known to have a change that is no takedown.
     pub fn has_more_than_takedowns(&self) -> bool {
-        self.changes.basis.as_ref().is_some_and(|it| it.2 == self.changes_mark()) && !self.changes.has_only_takedowns
+        self.changes.basis.as_ref().is_some_and(|it| it.2 == self.changes_mark())
+            && !self.changes.has_only_takedowns
     }
 
     fn takedowns_of(&self, spec: &JobSpec) -> &[SampleSet] {
@@ -123,7 +124,8 @@ impl Council {
             let own = self.latest().map(|it| &it.payload.spec).or(to_found);
             let has_only_takedowns = own.is_some_and(|own| {
                 let down = SampleSet::union(self.takedowns_of(own));
-                own.additions().is_empty() && own.removals().iter().flat_map(|it| it.samples.iter()).all(|&id| down.has(id))
+                own.additions().is_empty()
+                    && own.removals().iter().flat_map(|it| it.samples.iter()).all(|&id| down.has(id))
             });
             self.changes.complete = own.and_then(|own| Some(self.completing(own)).filter(|all| all != own));
             let error = self.complete_settings().and_then(|all| all.grid.as_ref()?.check(&all.sizes).err());

@@ -92,7 +92,11 @@ impl GridSpec {
             }
             let earlier = earlier.get_or_insert_with(|| self.dropped().collect());
             let samples = samples.retaining(|&id| earlier.insert(id));
-            self.removals.extend((!samples.is_empty()).then_some(Removal { after_serial, from_epoch, samples }));
+            self.removals.extend((!samples.is_empty()).then_some(Removal {
+                after_serial,
+                from_epoch,
+                samples,
+            }));
         }
     }
 }
@@ -198,11 +202,12 @@ impl JobSpec {
         let (Some(grid), Some(theirs)) = (&mut spec.grid, &other.grid) else { return spec };
         let unshared: u64 = theirs.added().skip(shared).map(|(source, _)| source.samples).sum();
         let same_ids = other.sizes.samples() - unshared;
-        let shared_part = |Removal { from_epoch, samples, .. }: &Removal| {
-            match samples.last().is_some_and(|last| last.0 >= same_ids) {
-                true => (samples.retaining(|id| id.0 < same_ids), *from_epoch),
-                false => (samples.clone(), *from_epoch),
-            }
+        let shared_part = |Removal { from_epoch, samples, .. }: &Removal| match samples
+            .last()
+            .is_some_and(|last| last.0 >= same_ids)
+        {
+            true => (samples.retaining(|id| id.0 < same_ids), *from_epoch),
+            false => (samples.clone(), *from_epoch),
         };
         grid.remove(theirs.removals.iter().map(shared_part), serial);
         spec

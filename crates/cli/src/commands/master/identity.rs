@@ -14,12 +14,12 @@ use reshuffle_master::{
 };
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
-    takedowns::Takedowns,
     corpus::CorpusSpec,
     flags::JobFlags,
     indexing, kept_changes,
     nodes::NodeCorpus,
     pinning::{self, ManifestPlace},
+    takedowns::Takedowns,
 };
 use reshuffle_shell::{ledger::etcd::FormerName, security::Security};
 use reshuffle_wire::{record::JobKey, status::CorpusPaths};

@@ -33,10 +33,12 @@ pub struct TakedownLooks {
 impl TakedownLooks {
     /// `own_manifest` is where this master may have the job's manifest or view. `wake` is called after each report.
     pub fn start(own_manifest: String, wake: impl Fn() + Clone + Send + 'static) -> Self {
-        let (shared, (report, reports)) = (Arc::new(Shared { own_manifest, ..Shared::default() }), mpsc::channel());
+        let (shared, (report, reports)) =
+            (Arc::new(Shared { own_manifest, ..Shared::default() }), mpsc::channel());
         let start_a_thread = || {
             let (looks, to_do) = mpsc::channel::<Look>();
-            let (shared, report, wake, span) = (shared.clone(), report.clone(), wake.clone(), tracing::Span::current());
+            let (shared, report, wake, span) =
+                (shared.clone(), report.clone(), wake.clone(), tracing::Span::current());
             thread::spawn(move || {
                 let (_span, mut lookout) = (span.enter(), Lookout::default());
                 for look in to_do {
@@ -91,19 +93,24 @@ impl Shared {
         let place = ManifestPlace::recorded_as(&look.place)
             .ok_or_else(|| LookFailure::Unreachable("it is no path or URL; give --manifest".into()))?;
         let last = locked(&self.last).clone().filter(|it| it.of == (look.place.clone(), look.corpus));
-        let next_files = last.as_ref().map_or_else(|| Takedowns::beside(&place).next_files(), |it| it.next_files.clone());
+        let next_files =
+            last.as_ref().map_or_else(|| Takedowns::beside(&place).next_files(), |it| it.next_files.clone());
         match (lookout.finds_any(&next_files), &last) {
             (Ok(true), _) => tell_of_news(),
             // A mount point has no takedowns, and must not be given any.
             (Ok(false), _) if matches!(place, ManifestPlace::Path(_)) && place.is_shown_absent() => {
                 return Err(LookFailure::Unreachable("there is no manifest; mount its share".into()));
             }
-            (Ok(false), Some(Reading { at, outcome: Ok(drops), .. })) if look.is_urgent || at.elapsed() < READ_ALL_EVERY => {
+            (Ok(false), Some(Reading { at, outcome: Ok(drops), .. }))
+                if look.is_urgent || at.elapsed() < READ_ALL_EVERY =>
+            {
                 return Ok(drops.clone());
             }
             // S3 denies a missing object to keys that may not list. To tell that from keys that have lapsed takes
             // many requests, which are left to the routine looks.
-            (Err(error), Some(last)) if error.is_denied() && !look.is_thorough => return last.outcome.clone(),
+            (Err(error), Some(last)) if error.is_denied() && !look.is_thorough => {
+                return last.outcome.clone();
+            }
             (Err(error), _) if !error.is_denied() => return Err(LookFailure::Unreachable(error.to_string())),
             _ => {}
         }
@@ -114,12 +121,11 @@ impl Shared {
         let mut files = locked(&self.files);
         files.take_if(|it| it.0 != look.place);
         let takedowns = &mut files.get_or_insert_with(|| (look.place.clone(), Takedowns::beside(place))).1;
-        let outcome = takedowns.catch_up().and_then(|()| {
-            match last.filter(|it| it.version == takedowns.version()) {
+        let outcome =
+            takedowns.catch_up().and_then(|()| match last.filter(|it| it.version == takedowns.version()) {
                 Some(Reading { outcome: Ok(drops), .. }) => Ok(drops),
                 _ => self.drops(takedowns, place, look.corpus),
-            }
-        });
+            });
         let outcome = outcome.map_err(|error| match error.is_transient() || error.is_denied() {
             true => LookFailure::Unreachable(error.to_string()),
             false => LookFailure::Unusable(error.to_string()),
@@ -134,7 +140,12 @@ impl Shared {
         outcome
     }
 
-    fn drops(&self, takedowns: &Takedowns, place: &ManifestPlace, corpus: [u8; 32]) -> Result<Vec<SampleSet>, CorpusError> {
+    fn drops(
+        &self,
+        takedowns: &Takedowns,
+        place: &ManifestPlace,
+        corpus: [u8; 32],
+    ) -> Result<Vec<SampleSet>, CorpusError> {
         if let Some(drops) = takedowns.drops_as_written(corpus) {
             return Ok(drops);
         }

@@ -1,0 +1,53 @@
+//! Staged copies and mirrors are of whole files. So a job on a view has taken-down samples on its senders' disks that it
+//! has not chosen, and never drops. This thread erases those. No release waits for it.
+
+use std::{path::PathBuf, thread, time::Duration};
+
+use reshuffle_corpus::{CorpusError, Erasure, Manifest};
+use reshuffle_plan::grid::SampleSet;
+
+use crate::{
+    eraser::staging_roots,
+    pinning::{Lookout, ManifestPlace},
+    takedowns::Takedowns,
+};
+
+const IN_A_FOLDER_EVERY: Duration = Duration::from_secs(1);
+/// Every sender of a job asks the store.
+const IN_A_STORE_EVERY: Duration = Duration::from_secs(30);
+
+pub fn start(place: ManifestPlace, view: Manifest, staging_root: Option<PathBuf>) {
+    let (roots, span) = (staging_roots(staging_root), tracing::Span::current());
+    let pause = if matches!(place, ManifestPlace::Path(_)) { IN_A_FOLDER_EVERY } else { IN_A_STORE_EVERY };
+    thread::spawn(move || {
+        let (_span, mut lookout, mut takedowns) =
+            (span.enter(), Lookout::default(), Takedowns::beside(&place));
+        let (mut erasure, mut located, mut logged) = (Erasure::default(), 0, None);
+        loop {
+            // It is the master that must be able to read them, and that says if it cannot.
+            if lookout.finds_any(&takedowns.next_files()).unwrap_or(false) {
+                _ = takedowns.catch_up();
+            }
+            let mut error = None;
+            if located != takedowns.version() {
+                error = locate(&takedowns, &view, &mut erasure).err();
+                located = if error.is_none() { takedowns.version() } else { 0 };
+            }
+            let problem =
+                erasure.sweep(&roots, &|| ()).into_iter().chain(error).next().map(|it| it.to_string());
+            if let Some(line) = problem.as_ref().filter(|_| problem != logged) {
+                tracing::warn!("cannot erase samples that are taken down: {line}");
+            }
+            logged = problem;
+            thread::sleep(pause);
+        }
+    });
+}
+
+fn locate(takedowns: &Takedowns, view: &Manifest, erasure: &mut Erasure) -> Result<(), CorpusError> {
+    let down = SampleSet::union(&takedowns.apply_to(view)?);
+    let chosen = view.ids_if_chosen(&down)?;
+    let chosen: SampleSet = chosen.iter().map(|&id| view.id_in_whole(id)).collect::<Result<_, _>>()?;
+    erasure.clear();
+    down.iter().filter(|&&id| !chosen.has(id)).try_for_each(|&id| erasure.add(view.whole(), id))
+}
