@@ -268,3 +268,16 @@ def times_out(nodes, epoch):
     with pytest.raises(reshuffle.Timeout):
         nodes.epoch(epoch, timeout=2)
     return True
+
+
+def test_under_a_mix_it_leaves_holes_and_moves_no_other_sample(up, store, folder, take_down):
+    corpus = under("a", write_corpus(folder / "a", 30)) | under("b", write_corpus(folder / "b", 9))
+    flags = ["--source", f"a={folder}/a", "--source", f"b={folder}/b", "--manifest", store.root / "job"]
+    output_of("index", *flags)
+    flags += ["--readers", 2, "--epoch-samples", 16, "--mix", "a=3,b=1", "--mix", "a=1,b=1@2ep"]
+    job, gone = up(1, *flags, "--transport", "peers", corpus=folder), set(list(corpus)[::3])
+    planned = [job.epoch(epoch)["w0"].keys[:] for epoch in range(4)]
+    take_down(store.root / "job", gone)
+    for each in [job, up(1, *flags, "--job", "branch", corpus=folder)]:
+        for epoch in range(3):
+            assert each.epoch(epoch)["w0"].keys[:] == [key for key in planned[epoch] if key not in gone]
