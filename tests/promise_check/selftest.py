@@ -152,6 +152,7 @@ def doctored_draws():
     alone = [*first, event("members", 16, began=15, verb="remove", names=["w1"], code=0, text="")]
     alone += stepped(20, 1, steps, ["w0"])
     drop = event("corpus", 16, began=15, verb="drop", keys=KEYS[:1], code=0, from_epoch=1)
+    takedown = event("corpus", 16, began=15, verb="drop", keys=KEYS[:1], code=0, is_takedown=True)
     add = drop | {"verb": "add", "keys": {"new/0": ["new/0", 1000]}, "source": "new", "weight": 1}
     resume = [event("fault", t, what=it, hosts=[], silences=[]) for t, it in [(17, "power cut"), (18, "")]]
     late, other_is_late = (
@@ -184,6 +185,9 @@ def doctored_draws():
         (None, with_readers(*first, drop, *resume, *stepped(20, 0, holed))),
         ("corpus_is_kept", with_readers(*first, drop, *resume, *stepped(20, 0, steps))),
         (None, with_readers(*first, drop | {"code": 1}, *stepped(20, 1, steps))),
+        (None, with_readers(*first, takedown, *stepped(20, 0, steps), *stepped(30, 1, holed))),
+        ("corpus_is_kept", with_readers(*first, takedown, *stepped(20, 1, steps))),
+        ("corpus_is_kept", with_readers(*first, takedown, *resume, *stepped(20, 0, steps))),
         (None, with_readers(*first, add, *stepped(20, 1, grown), *stepped(30, 0, steps))),
         ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, steps))),
         ("corpus_is_kept", with_readers(*first, add, *stepped(20, 1, grown), *stepped(30, 0, grown))),

@@ -13,6 +13,7 @@ pub mod kept_changes;
 pub mod logging;
 pub mod mix_report;
 pub mod nodes;
+pub mod other_jobs;
 pub mod pinning;
 pub mod ports;
 pub mod progress;
@@ -21,6 +22,8 @@ pub mod readers;
 pub mod security;
 pub mod settings;
 pub mod sharing;
+pub mod takedowns;
+pub mod unchosen_eraser;
 pub mod units;
 pub mod views;
 

@@ -34,7 +34,9 @@ use reshuffle_program::{
         FollowerFlags, MasterSettings, NodeCorpus, NodeEntry, NodeSettings, RelaySettings, Restarts,
         SenderSettings, Supervisor, WorkerSettings,
     },
+    other_jobs::OwnDrops,
     pinning::ManifestPlace,
+    takedowns::Takedowns,
 };
 use reshuffle_shell::{
     operator::{self, OperatorError},
@@ -129,8 +131,12 @@ impl Cluster {
             allow_for_changes,
         )?;
         job.check_view(&manifest)?;
+        let takedowns = home.map(|it| Takedowns::admit(it, &manifest, place.is_some())).transpose()?;
         allow_for_changes(&manifest)?;
         let kept = if early.is_some() { early } else { read_changes()? }.unwrap_or_default();
+        if let Some((home, takedowns)) = home.zip(takedowns.as_ref()) {
+            OwnDrops { job, recorded: &changed, takedowns }.warn_of_others(&kept, home, &manifest);
+        }
         ensure!(
             folder.recorded_corpus().is_none_or(|digest| digest == manifest.digest()),
             "{} belongs to another job, on other samples; put its corpus back, or give a new --dir",
