@@ -8,6 +8,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [The baseline, and where we stand against it](the-baseline.md): the first whole job, and every aim measured against it
 - [Whole jobs, measured again for 0.3.0](whole-jobs-measured-again.md): what the rebuilt nodes changed
 - [On real machines: throughput, and faults under load](on-real-machines.md): throughput and faults on 41 machines
+- [Where the time goes](where-the-time-goes.md): 240 machines against their hardware's limit, and the tails that this showed
 - [Two billion samples on 1,000 workers](two-billion-samples.md): a whole job, checked by checksums
 - [One real worker at full size](one-real-worker.md): one worker with a slice of 8 GB, and whole jobs by commit
 - [A fair comparison](a-fair-comparison.md): how the other loaders were set up
@@ -713,6 +714,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [When a newcomer takes a silent machine's place](a-newcomer-takes-a-silent-machines-place.md)
 - [Automatic senders](automatic-senders.md)
 - [Views](views.md)
+- [Mixes in a state](mixes-in-a-state.md)
 - [A first pass in file order](a-first-pass-in-file-order.md)
 - [Reading on threads](reading-on-threads.md)
 - [A broken machine is told to leave](a-broken-machine-leaves.md)
@@ -731,4 +733,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Tiles](tiles.md)
 - [Batches are read straight into their tensor](batches-in-place.md)
 - [A machine is lost while all ranks wait for an epoch](a-loss-while-all-ranks-wait.md)
+- [A late quorum could still complete an early eviction, under the next master](a-late-quorum-under-the-next-master.md)
+- [A torchrun that was away](a-torchrun-that-was-away.md)
+- [A replacement does not take over a master](masters-are-not-replenished.md)
 - [The checks after stores, lost machines, lanes and views](checks-after-stores-and-lost-machines.md)
