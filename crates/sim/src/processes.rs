@@ -114,9 +114,9 @@ impl Scenario {
             },
             memory: MEMORY,
             trust_hashes_for: TRUST_HASHES_FOR,
-            // Two workers in three lay their slices out in tiles, however small those are. With a spare of 2
-            // they would then keep no earlier slice, which the judge of refills counts on.
-            least_tiled_bytes: if worker.is_multiple_of(3) || self.spec.spare >= 2.0 { u64::MAX } else { 0 },
+            // Two workers in three lay their slices out in tiles, however small those are. They then keep no
+            // earlier slice, which the judge of a single loss counts on.
+            least_tiled_bytes: if worker.is_multiple_of(3) || self.has_one_loss { u64::MAX } else { 0 },
             trainer_files: TrainerFiles {
                 data: "data".into(),
                 lease: "lease".into(),
