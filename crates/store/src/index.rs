@@ -14,6 +14,7 @@ use crate::{
 };
 
 const GROWTH_BYTES: u64 = 16 << 10;
+const LONGEST_RUN_BYTES: u64 = 128 << 10;
 /// Room that is set aside counts against the allowance for bookkeeping, so each cohort gets little.
 const MIN_COHORT_RUNS_A_FILE: u64 = 1024;
 /// However many cohorts there are, together they get no more than this part of the file.
@@ -56,7 +57,7 @@ impl Index {
     }
 
     /// A slot behind the cohort's last where there is room. Absent if the file is as long as it can be.
-    pub fn take(&mut self, len: u64, cohort: Departure) -> Option<Slot> {
+    pub fn take(&mut self, len: u64, cohort: Cohort) -> Option<Slot> {
         if self.for_moves.is_none() {
             // Best at the end, where it parts no records.
             let last = self.space.end().saturating_sub(FOR_MOVES_BYTES);
@@ -67,10 +68,14 @@ impl Index {
             };
         }
         // For a cohort of one, a run would only use up the long holes, which the records of much divided samples need.
-        if cohort == Cohort::OF_ONE.departure || len > MAX_RECORD_BYTES_IN_A_RUN {
+        if cohort.departure == Cohort::OF_ONE.departure || len > MAX_RECORD_BYTES_IN_A_RUN {
             return self.take_anywhere(len);
         }
-        self.take_or_grow(len, |index| index.take_from_run(len, cohort.of_its_column()))
+        // A column's records are sure to come, so room that is set aside for all of them costs nothing.
+        let expected_bytes = (len * u64::from(cohort.column_to_come + 1)).min(LONGEST_RUN_BYTES);
+        let take =
+            |index: &mut Self| index.take_from_run(len, cohort.departure.of_its_column(), expected_bytes);
+        self.take_or_grow_by(len, expected_bytes.next_multiple_of(GROWTH_BYTES), take)
     }
 
     /// The hole that fits best, if one does.
@@ -122,26 +127,36 @@ impl Index {
     }
 
     fn take_or_grow(&mut self, len: u64, take: impl Fn(&mut Self) -> Option<u64>) -> Option<Slot> {
+        self.take_or_grow_by(len, GROWTH_BYTES, take)
+    }
+
+    fn take_or_grow_by(
+        &mut self,
+        len: u64,
+        growth: u64,
+        take: impl Fn(&mut Self) -> Option<u64>,
+    ) -> Option<Slot> {
         loop {
             if let Some(offset) = take(self) {
                 return Some(Slot::at(offset, len));
             }
-            if self.space.end() + GROWTH_BYTES > MAX_FILE_BYTES {
+            if self.space.end() + growth > MAX_FILE_BYTES {
                 return None;
             }
-            self.space.grow(GROWTH_BYTES);
+            self.space.grow(growth);
             self.extend_to = Some(self.space.end());
         }
     }
 
     /// Absent if neither the cohort's run nor any hole is big enough.
-    fn take_from_run(&mut self, len: u64, cohort: Departure) -> Option<u64> {
+    fn take_from_run(&mut self, len: u64, cohort: Departure, expected_bytes: u64) -> Option<u64> {
         let runs_a_file = MIN_COHORT_RUNS_A_FILE.max(ALL_RUNS_DIVISOR * self.cohort_runs.len() as u64);
         let run = self.cohort_runs.entry(cohort).or_default();
         if run.end - run.start < len {
             self.space.free(run.start, run.end - run.start);
             *run = 0..0;
-            let records = ((self.space.end() / runs_a_file).min(GROWTH_BYTES) / len).max(1);
+            let guessed_bytes = (self.space.end() / runs_a_file).min(GROWTH_BYTES);
+            let records = (if cohort.tile > 0 { expected_bytes } else { guessed_bytes } / len).max(1);
             // Records differ in length, so lesser holes go by best fit, or they would all end as scraps.
             let fitting = self.space.largest_hole() / len;
             let bytes =

@@ -212,7 +212,7 @@ impl Store {
             if lacking == 0 || lacking > self.free_bytes() {
                 continue;
             }
-            let cohort = Cohort { departure, bytes_to_come: stock.bytes_to_come };
+            let cohort = Cohort { departure, bytes_to_come: stock.bytes_to_come, ..Cohort::OF_ONE };
             for (offset, len) in self.runs.take(&mut self.space, lacking, cohort) {
                 match stock.room.back_mut() {
                     Some((last, last_len)) if *last + *last_len == offset => *last_len += len,

@@ -576,7 +576,7 @@ impl Store {
         let saving = Saving::of(&key);
         let record = IndexRecord { job, sequence, sample, hash, key, saving, extents, original_size };
         self.has_noted_sizes |= !original_size.is_unknown();
-        let Some(slot) = record.slot_bytes().and_then(|len| self.index.take(len, cohort.departure)) else {
+        let Some(slot) = record.slot_bytes().and_then(|len| self.index.take(len, cohort)) else {
             self.space.free_all(&record.extents);
             return Err(Rejected::RecordTooLong);
         };

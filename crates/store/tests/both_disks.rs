@@ -218,7 +218,7 @@ fn cohorts_that_arrive_mixed_lie_apart(rig: impl Rig) {
     for id in 0..30 {
         let departure = Departure { epochs: id as u16 % 3, part: 0, tile: 0 };
         let (cohort, (label, bytes)) =
-            (Cohort { departure, bytes_to_come: (9 - id / 3) * 100 }, sample(id, 100));
+            (Cohort { departure, bytes_to_come: (9 - id / 3) * 100, ..Cohort::OF_ONE }, sample(id, 100));
         store.put_among(cohort, &label, &bytes).unwrap();
         assert_eq!(store.used_bytes(), (id + 1) * 100);
     }
@@ -329,7 +329,7 @@ fn a_cohort_leaves_few_holes_in_a_large_index() {
     for id in 0..SAMPLES {
         let (departure, (label, bytes)) =
             (Departure { epochs: 1, part: id as u8 % 4, tile: 0 }, sample(id, 8));
-        store.put_among(Cohort { departure, bytes_to_come: 8 }, &label, &bytes).unwrap();
+        store.put_among(Cohort { departure, bytes_to_come: 8, ..Cohort::OF_ONE }, &label, &bytes).unwrap();
     }
     store.remove_all(&Vec::from_iter((0..SAMPLES).step_by(4).map(Into::into)));
     store.sync().unwrap();

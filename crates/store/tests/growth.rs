@@ -90,6 +90,7 @@ fn long_records_of_unequal_length_leave_no_scraps_in_the_index() {
     let one_of_three = |id| Cohort {
         departure: Departure { epochs: 1 + id as u16 % 3, part: 0, tile: 0 },
         bytes_to_come: 1000,
+        ..Cohort::OF_ONE
     };
     assert_eq!(index_bytes(one_of_three), index_bytes(|_| Cohort::OF_ONE));
 }
@@ -101,7 +102,8 @@ fn a_run_is_padded_to_the_end_of_its_page_and_no_further() {
     store.grow_to(1 << 20).unwrap();
     disk.write_at(File::Data, 0, &[9; 8192]).unwrap();
     let mut put = |id, bytes_to_come| {
-        let cohort = Cohort { departure: Departure { epochs: id, part: 0, tile: 0 }, bytes_to_come };
+        let cohort =
+            Cohort { departure: Departure { epochs: id, part: 0, tile: 0 }, bytes_to_come, ..Cohort::OF_ONE };
         store.put_among(cohort, &Label::of(SampleId(id.into()), "k", &[7; 1000]), &[7; 1000]).unwrap();
         disk.read_at(File::Data, 0, &mut found).unwrap();
         Vec::from_iter(found.chunk_by(PartialEq::eq).map(|same| (same[0], same.len())))

@@ -6,8 +6,11 @@ use common::{ids, open, put, sample};
 use reshuffle_plan::{Cohort, Departure, SampleId};
 use reshuffle_store::{BlockingStore, Landed, MemoryDisk, Round, Verified};
 
-const COHORT: Cohort =
-    Cohort { departure: Departure { epochs: 1, ..Cohort::OF_ONE.departure }, bytes_to_come: 1 };
+const COHORT: Cohort = Cohort {
+    departure: Departure { epochs: 1, ..Cohort::OF_ONE.departure },
+    bytes_to_come: 1,
+    ..Cohort::OF_ONE
+};
 
 /// A store of 10,000 bytes, and what has landed of samples 0, 1 and so on. Each was expected to have up to 2,000.
 fn landed<const N: usize>(disk: &MemoryDisk, sizes: [usize; N]) -> (BlockingStore, [Option<Landed>; N]) {

@@ -50,6 +50,7 @@ fn cohort() -> impl Strategy<Value = Cohort> {
     (0..4u16, prop_oneof![Just(0), 0..3000u64, Just(u64::MAX)]).prop_map(|(epochs, bytes_to_come)| Cohort {
         departure: Departure { epochs, part: 0, tile: 0 },
         bytes_to_come,
+        ..Cohort::OF_ONE
     })
 }
 

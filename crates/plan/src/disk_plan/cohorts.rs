@@ -27,16 +27,26 @@ pub struct Cohort {
     pub departure: Departure,
     /// About how much more of it will come after this sample.
     pub bytes_to_come: u64,
+    /// For a tile: how many more samples will come for all bands of its column. Otherwise 0.
+    pub column_to_come: u32,
 }
 
 impl Cohort {
     /// For a sample that nobody foresaw. No other cohort leaves before its own epoch.
-    pub const OF_ONE: Self = Self { departure: Departure { epochs: 0, part: 0, tile: 0 }, bytes_to_come: 0 };
+    pub const OF_ONE: Self =
+        Self { departure: Departure { epochs: 0, part: 0, tile: 0 }, bytes_to_come: 0, column_to_come: 0 };
 }
 
 pub(super) struct Cohorts {
-    bytes_to_come: FxHashMap<Departure, u64>,
+    /// By [`Departure::of_its_column`].
+    to_come: FxHashMap<Departure, Column>,
     ends_passed: usize,
+}
+
+#[derive(Default)]
+struct Column {
+    bytes_by_band: [u64; Departure::BANDS],
+    samples: u32,
 }
 
 fn ends_before(segment: u32) -> usize {
@@ -54,7 +64,11 @@ impl Departure {
 
     /// The same for all bands of a column.
     pub fn of_its_column(self) -> Self {
-        Self { tile: self.tile - self.tile.saturating_sub(1) % Self::BANDS as u16, ..self }
+        Self { tile: self.tile - self.band() as u16, ..self }
+    }
+
+    fn band(self) -> usize {
+        usize::from(self.tile.saturating_sub(1)) % Self::BANDS
     }
 
     /// For one that goes once it has been trained on.
@@ -71,26 +85,39 @@ impl Departure {
     }
 }
 
+impl Column {
+    fn after(&self, departure: Departure, estimated_bytes: u64) -> Cohort {
+        let bytes_to_come = self.bytes_by_band[departure.band()].saturating_sub(estimated_bytes);
+        Cohort { departure, bytes_to_come, column_to_come: self.samples.saturating_sub(1) }
+    }
+}
+
 impl Cohorts {
     /// From the departure and the estimated size of each sample that is to come.
     pub fn of(samples: impl Iterator<Item = (Departure, u64)>) -> Self {
-        let mut bytes_to_come = FxHashMap::default();
+        let mut to_come = FxHashMap::<_, Column>::default();
         for (departure, bytes) in samples {
-            *bytes_to_come.entry(departure).or_default() += bytes;
+            let column = to_come.entry(departure.of_its_column()).or_default();
+            column.bytes_by_band[departure.band()] += bytes;
+            column.samples += u32::from(departure.tile > 0);
         }
-        Self { bytes_to_come, ends_passed: 0 }
+        Self { to_come, ends_passed: 0 }
     }
 
     pub fn join(&mut self, departure: Departure, estimated_bytes: u64) -> Cohort {
-        let bytes_to_come = self.bytes_to_come.entry(departure).or_default();
-        *bytes_to_come -= estimated_bytes;
-        Cohort { departure, bytes_to_come: *bytes_to_come }
+        let column = self.to_come.entry(departure.of_its_column()).or_default();
+        let cohort = column.after(departure, estimated_bytes);
+        (column.bytes_by_band[departure.band()], column.samples) =
+            (cohort.bytes_to_come, cohort.column_to_come);
+        cohort
     }
 
     /// What [`Self::join`] would return.
     pub fn peek(&self, departure: Departure, estimated_bytes: u64) -> Cohort {
-        let bytes = self.bytes_to_come.get(&departure).copied().unwrap_or(0);
-        Cohort { departure, bytes_to_come: bytes.saturating_sub(estimated_bytes) }
+        self.to_come
+            .get(&departure.of_its_column())
+            .unwrap_or(&Column::default())
+            .after(departure, estimated_bytes)
     }
 
     /// Returns whether that passes the end of a cohort.
