@@ -21,6 +21,8 @@ pub(crate) struct Runs {
     open: Vec<(Departure, Range<u64>)>,
     /// The place in `open` of the run that was used last.
     last_used: usize,
+    /// Whether each tile gets whole pages, so that no write of it must first read a page that it shares.
+    pub aligns_tiles: bool,
 }
 
 impl Runs {
@@ -53,10 +55,11 @@ impl Runs {
         self.last_used = at;
         let (mut run, mut extents) = (std::mem::take(&mut self.open[at].1), Extents::new());
         let mut run_len = new_run_len(run.end - run.start, size, cohort, space.end()).unwrap_or(0);
-        let mut left = size;
+        let (mut left, is_aligned) = (size, self.aligns_tiles && cohort.departure.tile > 0);
         while left > 0 {
             if run.is_empty() {
-                run = self.next_run(space, run.end, run_len, left);
+                let pages = is_aligned.then(|| take_pages(space, run.end, run_len.max(left))).flatten();
+                run = pages.unwrap_or_else(|| self.next_run(space, run.end, run_len, left));
                 run_len = run_len.saturating_sub(run.end - run.start);
             }
             let piece = left.min(run.end - run.start);
@@ -66,7 +69,8 @@ impl Runs {
             }
             (run.start, left) = (run.start + piece, left - piece);
         }
-        if cohort.bytes_to_come > 0 {
+        // The rest of a tile's last page is its padding.
+        if cohort.bytes_to_come > 0 || is_aligned {
             self.open[at].1 = run;
         } else {
             self.open.remove(at);
@@ -99,6 +103,19 @@ impl Runs {
             space.free(run.start, run.end - run.start);
         }
     }
+}
+
+/// Whole pages for about `len` bytes, in one piece, from `last_end` on if that can be. Sizes are only estimated, so they
+/// have a little to spare.
+fn take_pages(space: &mut Space, last_end: u64, len: u64) -> Option<Range<u64>> {
+    const PAGE: u64 = DEVICE_BLOCK_BYTES;
+    let len = len.saturating_add(PAGE / 4).checked_next_multiple_of(PAGE)?;
+    let goes_on = last_end > 0 && last_end.is_multiple_of(PAGE) && space.claim(last_end, len);
+    if goes_on {
+        return Some(last_end..last_end + len);
+    }
+    let start = space.smallest_hole_with(len + PAGE)?.next_multiple_of(PAGE);
+    space.claim(start, len).then_some(start..start + len)
 }
 
 /// How long a run the cohort would open for a sample of this size, if what is `left` of its present one is too short.

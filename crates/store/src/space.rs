@@ -72,6 +72,11 @@ impl Space {
         self.len_by_offset.iter().map(|(&offset, &len)| (offset, len))
     }
 
+    /// Where the smallest hole with so many bytes begins.
+    pub fn smallest_hole_with(&self, len: u64) -> Option<u64> {
+        self.by_len.range((len, 0)..).next().map(|&(_, offset)| offset)
+    }
+
     pub fn largest_hole(&self) -> u64 {
         self.by_len.last().map_or(0, |&(len, _)| len)
     }

@@ -264,6 +264,11 @@ impl Store {
         self.expected_samples = self.held.len() + more_samples;
     }
 
+    /// Says whether the file will have so much room to spare that each tile may have whole pages.
+    pub fn set_roomy(&mut self, is_roomy: bool) {
+        self.runs.aligns_tiles = is_roomy && !self.is_in_memory;
+    }
+
     /// Places a sample, behind the last of its cohort where there is room, and adds it to the next write.
     /// Any earlier copy or draft of it is removed.
     pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {

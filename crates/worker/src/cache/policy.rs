@@ -134,6 +134,7 @@ impl Policy {
         let to_remove = [self.plan.take_spent(), self.plan.shed_excess()].concat();
         self.store.remove_all(&to_remove);
         self.store.expect(self.plan.expected_growth());
+        self.store.set_roomy(self.plan.spare_bytes() / 3 >= self.plan.slice_bytes() / 2);
         // What trainers wait for stays pinned even where it is not held.
         for sample in still_pinned {
             self.plan.pin(sample);
