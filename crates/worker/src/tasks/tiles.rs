@@ -15,6 +15,8 @@ use crate::sample_table::Positions;
 const FEW_STAYING_DIVISOR: usize = 256;
 /// Among more workers so few samples come back that they are not worth a second pass over the slice.
 const MOST_WORKERS_WITH_RETURNS: u32 = 128;
+/// Trainers then read so few samples that stay that those need no bands. Each caller still comes for some.
+const LEAST_WORKERS_FOR_FEW_STAYS: u32 = 32;
 const LONGEST_STAY: u8 = 8;
 
 #[derive(Clone, Copy)]
@@ -73,7 +75,7 @@ impl Tiling {
                 fate.stay = if owner == Some(us) { after } else { fate.stay };
                 fate.column =
                     if fate.column == 0 { owner.map_or(0, |it| columns[it as usize]) } else { fate.column };
-                tiles[fate.nth as usize] = self.tile(fate);
+                tiles[fate.nth as usize] = self.tile(fate, workers);
                 (open[left], samples[left]) = (fate, samples[at]);
                 left += usize::from(after - fate.stay < 2);
             }
@@ -90,9 +92,13 @@ impl Tiling {
         self.bands > 1
     }
 
-    fn tile(self, Fate { band, column, stay, .. }: Fate) -> u16 {
-        // Bands leave no tiles over for the columns of those that stay.
-        let column = if stay == 0 || !self.has_bands() { column } else { 0 };
+    fn tile(self, Fate { band, column, stay, .. }: Fate, workers: u32) -> u16 {
+        // Bands leave too few tiles over for those that stay to have both.
+        let (column, band) = match stay {
+            1.. if self.has_bands() && workers < LEAST_WORKERS_FOR_FEW_STAYS => (0, band),
+            1.. => (column, 0),
+            0 => (column, band),
+        };
         Departure::tile_at(usize::from(stay) * self.columns + usize::from(column), band.into())
     }
 
