@@ -13,6 +13,7 @@ use std::{
 };
 
 use reshuffle_folder::{ClaimError, Folder, Parents, no_follow, overwrite};
+use reshuffle_plan::SHORT_SAMPLE_BYTES;
 
 use super::{
     aio,
@@ -32,6 +33,8 @@ const HEADER: &str = "reshuffle.header";
 const NEXT_HEADER: &str = "reshuffle.header.next";
 const OWN_FILES: [&str; 4] = [DATA, INDEX, HEADER, NEXT_HEADER];
 
+/// What lies between short samples that are so close is read ahead with them. It is mostly the next callers'.
+const NEAR_SHORT_BYTES: u64 = 32 << 10;
 const ZEROS_BYTES: u64 = 1 << 20;
 /// So that the record can grow on a full disk, as by a drop. Twice this is part of a worker's 256 KiB for bookkeeping.
 const HEADER_HEADROOM_BYTES: u64 = 32 << 10;
@@ -294,8 +297,8 @@ impl Disk for FolderDisk {
         }
         let mut stretches = Vec::from_iter(stretches);
         stretches.sort_unstable();
-        let groups =
-            stretches.chunk_by(|&(offset, len), &(next, _)| next <= offset + len + DEVICE_BLOCK_BYTES);
+        let near = |len| if len <= SHORT_SAMPLE_BYTES { NEAR_SHORT_BYTES } else { DEVICE_BLOCK_BYTES };
+        let groups = stretches.chunk_by(|&(offset, len), &(next, _)| next <= offset + len + near(len));
         for group in groups {
             let (last, len) = group[group.len() - 1];
             hints::read_ahead(self.handle(file), group[0].0..last + len);
