@@ -15,7 +15,7 @@ use crate::sample_table::Positions;
 const FEW_STAYING_DIVISOR: usize = 256;
 /// Among more workers so few samples come back that they are not worth a second pass over the slice.
 const MOST_WORKERS_WITH_RETURNS: u32 = 128;
-/// Trainers then read so few samples that stay that those need no bands. Each caller still comes for some.
+/// The samples that stay are then so few that they are best kept in one piece, which trainers and callers keep cached.
 const LEAST_WORKERS_FOR_FEW_STAYS: u32 = 32;
 const LONGEST_STAY: u8 = 8;
 
@@ -93,11 +93,10 @@ impl Tiling {
     }
 
     fn tile(self, Fate { band, column, stay, .. }: Fate, workers: u32) -> u16 {
-        // Bands leave too few tiles over for those that stay to have both.
         let (column, band) = match stay {
-            1.. if self.has_bands() && workers < LEAST_WORKERS_FOR_FEW_STAYS => (0, band),
-            1.. => (column, 0),
-            0 => (column, band),
+            // Bands leave no tiles over for the columns of those that stay.
+            1.. if self.has_bands() => (0, if workers < LEAST_WORKERS_FOR_FEW_STAYS { band } else { 0 }),
+            _ => (column, band),
         };
         Departure::tile_at(usize::from(stay) * self.columns + usize::from(column), band.into())
     }

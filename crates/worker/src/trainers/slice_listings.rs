@@ -19,7 +19,7 @@ pub struct SliceListings {
     has_arrived: bool,
     /// Whether the released slice was still being listed at the last look.
     pub is_scanning: bool,
-    /// Shorter slices are listed only once they have arrived.
+    /// Shorter slices are listed only once they have arrived, unless they lie in tiles on a disk.
     long_slice_samples: usize,
 }
 
@@ -68,10 +68,12 @@ impl SliceListings {
         self.coming.take_if(|listing| !coming.is_some_and(|plan| listing.adopt(&plan.samples)));
         let has_arrived =
             state.is_in_effect() && cache.plan().is_complete() && cache.store().is_all_durable();
+        let has_many_tiles = state.exchange().is_some_and(|it| it.has_many_tiles);
         let is_news = !mem::replace(&mut self.has_arrived, has_arrived) || self.coming.is_none();
         if let Some(plan) = coming.filter(|_| has_arrived && is_news) {
             self.coming.get_or_insert_with(|| new(plan, cache)).sweep();
-        } else if let Some(plan) = coming.filter(|it| it.samples.len() >= self.long_slice_samples)
+        } else if let Some(plan) =
+            coming.filter(|it| it.samples.len() >= self.long_slice_samples || has_many_tiles)
             && state.is_in_effect()
             && !has_arrived
             && !cache.plan().has_rounds()
