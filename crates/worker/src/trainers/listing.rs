@@ -27,8 +27,12 @@ use crate::{
 
 /// Each takes a few lookups that miss the processor's cache, so these are some milliseconds.
 pub const POSITIONS_A_TURN: usize = 32_768;
+/// While the slice arrives, each step of a handshake or a request waits for a turn to end.
+const AHEAD_A_TURN: usize = 8192;
+/// So few of the store's rows are quicker looked up than found by a pass over all.
+const FEW_ROWS_DIVISOR: usize = 6;
 /// Most are of other slices, and cost one lookup.
-const DEPARTURES_A_TURN: usize = 131_072;
+const DEPARTURES_A_TURN: usize = 32_768;
 /// Fewer are not worth a task.
 const LEAST_ARRIVALS: usize = 4096;
 /// Trainers read in order, so these are listed together with one that is asked for.
@@ -186,7 +190,13 @@ impl Listing {
 
     /// Has every sample entered that is written, so that the [sweep](Self::sweep) after a sync need not read it.
     pub fn sweep_ahead(&mut self, cache: &SampleCache) {
-        (self.rows, self.sweeps_ahead) = (0..cache.store().held_samples() as usize, true);
+        let rows = cache.store().held_samples() as usize;
+        if cache.plan().slice_progress().0 as usize > rows / FEW_ROWS_DIVISOR {
+            self.rows = 0..rows;
+        } else {
+            self.arrivals.extend(cache.plan().held_of_slice());
+        }
+        self.sweeps_ahead = true;
     }
 
     /// Likewise, for samples that have been written since.
@@ -266,7 +276,8 @@ impl Listing {
             return Some(self.positions_of(&arrivals, None));
         }
         if !self.rows.is_empty() {
-            let (first_row, rows) = (self.rows.start, self.rows.by_ref().take(POSITIONS_A_TURN));
+            let most_rows = if self.sweeps_ahead { AHEAD_A_TURN } else { POSITIONS_A_TURN };
+            let (first_row, rows) = (self.rows.start, self.rows.by_ref().take(most_rows));
             let held = Vec::from_iter(rows.filter_map(|row| cache.store().sample_in_row(row)));
             return Some(self.positions_of(&held, Some(first_row)));
         }
