@@ -17,7 +17,7 @@ const FEW_STAYING_DIVISOR: usize = 256;
 const MOST_WORKERS_WITH_RETURNS: u32 = 128;
 /// The samples that stay are then so few that they are best kept in one piece, which trainers and callers keep cached.
 const LEAST_WORKERS_FOR_FEW_STAYS: u32 = 32;
-const LONGEST_STAY: u8 = 8;
+const LONGEST_STAY: u8 = 7;
 
 #[derive(Clone, Copy)]
 pub struct Tiling {
@@ -33,8 +33,15 @@ struct Fate {
     band: u8,
     /// That of the first worker to come for it, or 0.
     column: u8,
-    /// So many epochs on, our slice has it again.
-    stay: u8,
+    /// From the lowest bit up, whether our slice has it in each further epoch.
+    ours: u8,
+}
+
+impl Fate {
+    /// So many epochs on, our slice has it for the last time.
+    fn stay(self) -> u8 {
+        (u8::BITS - self.ours.leading_zeros()) as u8
+    }
 }
 
 impl Tiling {
@@ -64,7 +71,7 @@ impl Tiling {
                 nth: nth as u32,
                 band: self.band(position, slice.len()) as u8,
                 column: 0,
-                stay: 0,
+                ours: 0,
             });
         });
         let mut tiles = vec![0; slice.len()];
@@ -72,12 +79,12 @@ impl Tiling {
             let (owners, mut left) = (owners_after(after.into(), &samples), 0);
             for (at, owner) in owners.into_iter().enumerate() {
                 let mut fate = open[at];
-                fate.stay = if owner == Some(us) { after } else { fate.stay };
+                fate.ours |= u8::from(owner == Some(us)) << (after - 1);
                 fate.column =
                     if fate.column == 0 { owner.map_or(0, |it| columns[it as usize]) } else { fate.column };
                 tiles[fate.nth as usize] = self.tile(fate, workers);
                 (open[left], samples[left]) = (fate, samples[at]);
-                left += usize::from(after - fate.stay < 2);
+                left += usize::from(after - fate.stay() < 2);
             }
             open.truncate(left);
             samples.truncate(left);
@@ -92,13 +99,14 @@ impl Tiling {
         self.bands > 1
     }
 
-    fn tile(self, Fate { band, column, stay, .. }: Fate, workers: u32) -> u16 {
-        let (column, band) = match stay {
-            // Bands leave no tiles over for the columns of those that stay.
-            1.. if self.has_bands() => (0, if workers < LEAST_WORKERS_FOR_FEW_STAYS { band } else { 0 }),
-            _ => (column, band),
+    fn tile(self, fate @ Fate { band, column, ours, .. }: Fate, workers: u32) -> u16 {
+        // Bands leave few tiles over for the samples that stay.
+        let (kind, column, band) = match ours {
+            1.. if self.has_bands() && workers < LEAST_WORKERS_FOR_FEW_STAYS => (fate.stay(), 0, band),
+            1.. if self.has_bands() => (fate.stay(), 0, 0),
+            _ => (ours, column, band),
         };
-        Departure::tile_at(usize::from(stay) * self.columns + usize::from(column), band.into())
+        Departure::tile_at(usize::from(kind) * self.columns + usize::from(column), band.into())
     }
 
     /// Puts the samples that one owner will be asked for in the order of their bands, so that a write has few tiles.

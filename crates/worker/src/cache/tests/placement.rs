@@ -17,14 +17,14 @@ fn a_tile_has_one_band_of_positions_and_the_samples_of_consecutive_callers() {
         let mut layout = reshuffle_plan::layout(&spec, &members);
         // We are the first member, so the last one is our first caller.
         let slice = layout.slice(0, 0);
-        let owners = Vec::from_iter((1..=8).map(|epoch| layout.keepers(epoch, Leg::END, &slice)));
+        let owners = Vec::from_iter((1..=7).map(|epoch| layout.keepers(epoch, Leg::END, &slice)));
         // As far as so many epochs tell: the last in which we have it, before two in a row in which we do not.
         let stay_of = |position: usize, epochs: usize| {
             let ours = (1..=epochs).filter(|epoch| owners[epoch - 1][position] == Some(0));
             ours.fold(0, |stay, epoch| if epoch <= stay + 2 { epoch } else { stay })
         };
         let in_doubt = |epochs| (0..slice.len()).filter(|&it| stay_of(it, epochs) + 2 > epochs).count();
-        let epochs = (1..8).find(|&it| in_doubt(it) <= slice.len() / 256).unwrap_or(8);
+        let epochs = (1..7).find(|&it| in_doubt(it) <= slice.len() / 256).unwrap_or(7);
         let tile = |(position, &sample): (usize, &SampleId)| {
             let turn = workers - owners[0][position].unwrap() as usize;
             let column = match stay_of(position, epochs) {
