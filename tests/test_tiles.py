@@ -44,8 +44,9 @@ def test_a_band_lies_in_few_runs_after_many_epochs_with_discards(up, tmp_path, s
     assert runs_of(band, data) < len(band) * 0.6
 
 
-def test_tiles_are_durable_once_they_are_released(disks, up, tmp_path):
-    corpus, cluster = start(up, tmp_path, 1, environment=disks.environment)
+@pytest.mark.parametrize("spare", [1, 2])
+def test_tiles_are_durable_once_they_are_released(disks, up, tmp_path, spare):
+    corpus, cluster = start(up, tmp_path, spare, environment=disks.environment)
     folder = Path(cluster.nodes["w1"]["dir"]).resolve()
     for epoch in range(3):
         assert_whole(cluster.epoch(epoch), corpus)
@@ -61,3 +62,15 @@ def test_tiles_are_durable_once_they_are_released(disks, up, tmp_path):
         assert list(part) == [corpus[key] for key in part.keys]
         for name in others:
             cluster.signal(name, signal.SIGCONT)
+
+
+def test_tiles_outlast_a_kill_and_a_lost_disk_at_the_default_spare(up, tmp_path):
+    corpus, cluster = start(up, tmp_path, 2)
+    assert_whole(cluster.epoch(0), corpus)
+    # Each strikes as the next slice is being copied, or has just been.
+    cluster.kill("w1")
+    cluster.restart("w1")
+    assert_whole(cluster.epoch(1), corpus)
+    cluster.wipe("w2")
+    for epoch in range(1, 4):
+        assert_whole(cluster.epoch(epoch), corpus)

@@ -47,11 +47,14 @@ enum Step {
 
 /// What is said to be coming has nothing to do with what comes.
 fn cohort() -> impl Strategy<Value = Cohort> {
-    (0..4u16, prop_oneof![Just(0), 0..3000u64, Just(u64::MAX)]).prop_map(|(epochs, bytes_to_come)| Cohort {
-        departure: Departure { epochs, part: 0, tile: 0 },
-        bytes_to_come,
-        ..Cohort::OF_ONE
-    })
+    let tile = prop_oneof![Just((0, 0)), (1..40u16, 0..3000u32)];
+    (0..4u16, prop_oneof![Just(0), 0..3000u64, Just(u64::MAX)], tile).prop_map(
+        |(epochs, bytes_to_come, (tile, column_to_come))| Cohort {
+            departure: Departure { epochs, part: 0, tile },
+            bytes_to_come,
+            column_to_come,
+        },
+    )
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -102,6 +105,7 @@ impl World {
                 let (label, bytes) = sample(id);
                 self.forget(id);
                 self.length_allowed = self.length_allowed.max(self.used_with(id));
+                self.store.set_roomy(cohort.column_to_come % 4 > 0);
                 match self
                     .store
                     .put_among(cohort, &label, &bytes)

@@ -46,6 +46,10 @@ pub fn slice_of(samples: u64) -> Share {
 
 /// The first worker's, before any release.
 fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held: Vec<RecordId>) -> EpochPlan {
+    task_for(spec, members, goal, held).run().plan
+}
+
+fn task_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held: Vec<RecordId>) -> PlanTask {
     let target = Target {
         spec: spec.clone(),
         release: None,
@@ -56,7 +60,7 @@ fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held:
         is_filling: false,
         origin: None,
     };
-    let task = PlanTask {
+    PlanTask {
         earlier_deals: Vec::new(),
         reads_at_random: false,
         spec: spec.clone(),
@@ -71,8 +75,7 @@ fn plan_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held:
         planner: Default::default(),
         released: None,
         foreseen: None,
-    };
-    task.run().plan
+    }
 }
 
 /// A cache whose tasks run when the test says.

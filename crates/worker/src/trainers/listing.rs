@@ -498,10 +498,45 @@ pub fn is_servable(sample: SampleId, cache: &SampleCache) -> bool {
 mod tests {
     use super::*;
     use crate::{
-        cache::tests::{Rig, disk_with, sample},
+        cache::tests::{Rig, disk_with, sample, slice_of},
         tasks::Done,
         trainers::lookup::{Lookup, LookupPhase},
     };
+
+    #[test]
+    fn a_sample_that_leaves_while_its_write_is_listed_never_becomes_readable() {
+        for leaves in [false, true] {
+            let (rig, slice) = (&mut Rig::wanting(slice_of(4), 4, 10), Arc::from_iter((0..4).map(SampleId)));
+            rig.deliver(0, 0);
+            rig.cache.pipeline.take_arrivals();
+            let positions = Positions::in_slice(&slice).into();
+            let listing = &mut Listing::new(slice, positions, |len| Ok(List::private(len)), &mut rig.cache);
+            (1..4).for_each(|id| rig.deliver(id, 0));
+            listing.enter_ahead(rig.cache.pipeline.take_arrivals());
+            for turn in 0..5 {
+                let mut tasks: Vec<Task> = Vec::new();
+                listing.begin_reads(&rig.cache, &mut tasks);
+                if turn == 0 {
+                    assert!(
+                        matches!(&tasks[..], [Task::List(it)] if matches!(it.source, ListSource::Writes { .. }))
+                    );
+                    rig.cache.policy.store.remove_all(&Vec::from_iter(leaves.then_some(2.into())));
+                    listing.follow_the_store(&rig.cache);
+                    listing.sweep();
+                }
+                for task in tasks {
+                    let Done::List(listed) = task.run(&rig.disk) else {
+                        panic!("a listing has no other tasks")
+                    };
+                    listing.finish_read(listed, &mut rig.cache);
+                }
+            }
+            for at in 0..4 {
+                let place = listing.list.with_entry(at, |it| it.is_readable.then_some(it.extents)).flatten();
+                assert_eq!(place, rig.cache.store().extents_of(at as u64), "position {at}");
+            }
+        }
+    }
 
     #[test]
     fn a_full_list_is_handed_over_only_with_every_place() {

@@ -41,6 +41,23 @@ fn a_tile_has_one_band_of_positions_and_the_samples_of_consecutive_callers() {
 }
 
 #[test]
+fn a_plan_is_the_same_whether_or_not_its_slice_was_foreseen() {
+    let members = Membership::numbered(WORKERS as usize).unwrap();
+    let spec = JobSpec::of_sizes(SchemeKind::Lookahead, 1.0, SizeProfile::of(12_000, |_| 4000));
+    // Only the first of these is the slice that was foreseen.
+    for (epoch, later_members) in [(1, &members), (2, &members), (1, &Membership::numbered(3).unwrap())] {
+        let first = plan_for(&spec, &members, (0.into(), Stream::Owners), Vec::new());
+        let [with, without] = [first.foresee.map(|task| task.run()), None].map(|foreseen| {
+            let task = task_for(&spec, later_members, (epoch.into(), Stream::Owners), Vec::new());
+            let is_foreseen = foreseen.is_some();
+            let plan = PlanTask { foreseen, ..task }.run().plan;
+            (is_foreseen, plan.coming.unwrap().plan.samples, plan.share.unwrap().tiles)
+        });
+        assert!(with == (true, without.1, without.2), "epoch {epoch}");
+    }
+}
+
+#[test]
 fn long_samples_a_small_slice_and_a_small_spare_get_no_tiles() {
     for (spare, samples, size) in [(1.0, 12_000, 9000), (1.0, 4000, 4000), (0.5, 12_000, 4000)] {
         let spec = JobSpec::of_sizes(SchemeKind::Uncoded, spare, SizeProfile::of(samples, |_| size));
