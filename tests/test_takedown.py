@@ -146,7 +146,9 @@ def test_one_that_loses_its_number_in_a_store_takes_the_next(store, folder, samp
     assert visible(folder, url) == set(keys[4:])
 
 
-@pytest.mark.parametrize("answer", ["ignores the condition", "does not implement it"])
+@pytest.mark.parametrize(
+    "answer", ["ignores the condition", pytest.param("does not implement it", marks=pytest.mark.slow)]
+)
 def test_a_store_that_could_lose_one_is_refused(store, samples, url, listing, answer):
     def overwrite(request):
         if request.command == "PUT" and answer == "does not implement it":
@@ -165,9 +167,7 @@ def test_a_failed_write_is_not_confirmed(store, samples, url, listing):
     assert (done.returncode, "not confirmed" in done.stderr, "403" in done.stderr) == (1, True, True)
 
 
-def test_one_that_is_killed_at_any_request_is_whole_or_absent(
-    store, folder, samples, url, listing, take_down
-):
+def test_one_that_is_killed_at_any_request_is_whole_or_absent(store, samples, url, listing, take_down):
     keys, outcomes = list(samples), set()
     for spared in range(100):
         for file in store.root.glob("job.take*"):
@@ -184,12 +184,12 @@ def test_one_that_is_killed_at_any_request_is_whole_or_absent(
         with Process(["reshuffle", "takedown", "--manifest", url, "--keys", listing(keys[:4])]) as taking:
             has_begun.set()
             code = taking.exit_code()
-        outcomes.add((code, len(visible(folder, store.root / "job"))))
-        take_down(store.root / "job", keys[3:5])
-        assert visible(folder, store.root / "job") <= {*keys[:3], *keys[5:]}
+        outcomes.add((code, take_down(store.root / "job", keys[:5]).split()[2]))
         if code == 0:
             break
-    assert outcomes == {(-signal.SIGKILL, 40), (-signal.SIGKILL, 36), (0, 36)}
+    assert outcomes == {(-signal.SIGKILL, "5"), (-signal.SIGKILL, "1"), (0, "1")}, (
+        "the next took down so many"
+    )
 
 
 @pytest.mark.parametrize("harm", ["missing", "damaged"])

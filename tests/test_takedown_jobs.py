@@ -83,6 +83,7 @@ def test_a_job_without_readers_is_refused_unless_its_view_blocks_them(
     done = command("run", *flags, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 0, taking, 1)
     assert (done.returncode != 0, done.stdout, "--block" in done.stderr) == (True, "", True), done.stderr
     assert "--block" in refusal("run", *flags, "--dir", tmp_path / "m0", "--", "true")
+    assert "--block" in refusal("bench", *flags, "--workers", 1)
     assert "--block" in refusal("up", *flags, "--dir", tmp_path / "up", "--workers", 1)
     output_of("index", folder, "--manifest", path, "--view", "rest", "--block", gone)
     ((keys,),) = launch(tmp_path / "view", [0], *flags, "--view", "rest", machines=1)[0]
@@ -281,3 +282,14 @@ def test_under_a_mix_it_leaves_holes_and_moves_no_other_sample(up, store, folder
     for each in [job, up(1, *flags, "--job", "branch", corpus=folder)]:
         for epoch in range(3):
             assert each.epoch(epoch)["w0"].keys[:] == [key for key in planned[epoch] if key not in gone]
+
+
+def test_a_private_job_heeds_those_of_the_manifest_that_it_copies(folder, samples, path, take_down):
+    keys, flags = list(samples), ["--manifest", path, "--readers", "2"]
+    take_down(path, keys[:2])
+    dataset = Dataset(corpus=folder, flags=flags, tail="uneven", transform=lambda key, _: key)
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        assert set(DataLoader(dataset, batch_size=None)) == set(keys[2 + epoch :])
+        take_down(path, keys[:3])
+    assert not list(path.parent.glob("*.reached-*"))

@@ -18,10 +18,6 @@ const AWAIT_THE_ADDED_FOR: Duration = ms(2000);
 const AWAIT_THE_HOLDERS_FOR: Duration = ms(2000);
 /// Time for a master to try the other masters, and to found the job without those that are silent.
 const FOUND_WITHIN: Duration = ms(4000);
-/// Each member is sent the whole list of dropped samples, and a master's unsent messages are bounded.
-const DROPPED_BYTES_FOR_ALL: usize = 1 << 30;
-/// By default etcd takes requests of 1.5 MiB, and it gets the list in base 64.
-const DROPPED_BYTES_IN_ETCD: usize = 1_000_000;
 
 const MAY_HAVE_RUN_ELSEWHERE: &str = "nothing was added, since no trainer has had a slice on these machines yet, and \
     the job may have later checkpoints from others; repeat this once training has begun";
@@ -83,9 +79,7 @@ impl Master {
         let Wish::Corpus(change) = wish else { return Ok(base.spec.clone()) };
         let last_release = base.release.as_ref().map(|release| (release.serial, release.epoch));
         let spec = base.spec.changed(change, last_release).map_err(|error| error.to_string())?;
-        let for_each_member = DROPPED_BYTES_FOR_ALL / base.roster.members.names().len();
-        let most_bytes =
-            for_each_member.min(if self.council.has_etcd() { DROPPED_BYTES_IN_ETCD } else { usize::MAX });
+        let most_bytes = self.council.room_for_drops(&base.roster.members);
         let grid = spec.grid.as_ref().filter(|_| spec.removals() != base.spec.removals());
         grid.map_or(Ok(()), |grid| grid.check_dropped_bytes(most_bytes))
             .map_err(|error| error.to_string())?;

@@ -40,13 +40,23 @@ impl OwnDrops<'_> {
             by_job.entry((name.as_ref().map(|it| it.as_str()), spec.corpus)).or_default().extend(drops);
         }
         for ((name, corpus), drops) in by_job {
+            let job = name.map_or("an unnamed job".into(), |name| format!("the job {name}"));
+            let remedy = format!(
+                "to drop samples from every job, use `reshuffle takedown --manifest {place} --keys FILE`"
+            );
+            // To find another view in a store would download them all.
+            let is_at_hand = [manifest, manifest.whole()].iter().any(|it| it.digest() == corpus);
+            if !is_at_hand && matches!(place, ManifestPlace::Url(_)) {
+                logging::warning(&format!(
+                    "{job} on another view of {place} has dropped samples that this job may train on; {remedy}"
+                ));
+                continue;
+            }
             let theirs = in_our_ids(SampleSet::union(drops), corpus, place, manifest).unwrap_or_default();
             let lacked = theirs.retaining(|&id| id.0 < manifest.sizes().samples() && !own.has(id));
             if let Some(Ok(first)) = lacked.first().map(|&id| manifest.label(id)) {
                 logging::warning(&format!(
-                    "{} on {place} has dropped {} samples that this job trains on, such as {}; to drop samples from \
-                     every job, use `reshuffle takedown --manifest {place} --keys FILE`",
-                    name.map_or("an unnamed job".into(), |name| format!("the job {name}")),
+                    "{job} on {place} has dropped {} samples that this job trains on, such as {}; {remedy}",
                     lacked.len(),
                     quoted(&first.key)
                 ));

@@ -49,7 +49,15 @@ pub struct Takedowns {
 impl Takedowns {
     /// Reads nothing yet.
     pub fn beside(manifest: &ManifestPlace) -> Self {
-        let places = manifest.through_links().into_iter().map(ChangeFiles::beside).collect();
+        // A private job works on a copy, and has such a link to the manifest that it was given.
+        let original = match manifest.beside("original") {
+            ManifestPlace::Path(link) => {
+                link.read_link().ok().filter(|it| it.is_absolute()).map(ManifestPlace::Path)
+            }
+            ManifestPlace::Url(_) => None,
+        };
+        let names = original.iter().chain([manifest]).flat_map(ManifestPlace::through_links);
+        let places = names.map(ChangeFiles::beside).collect();
         Self { manifest: manifest.clone(), places }
     }
 

@@ -117,6 +117,7 @@ impl RunFolder {
         {
             bail!("{} is inside the corpus; give --dir a folder elsewhere", self.path.display());
         }
+        let is_pinned = matches!(given, Some(GivenManifest::Pinned(_)));
         let (place, manifest) = match given {
             None => return self.own_manifest(spec, is_named, allow_for_changes),
             Some(GivenManifest::ToRead(place)) => (place, place.inspect(spec)?),
@@ -146,7 +147,15 @@ impl RunFolder {
                 "drop --manifest"
             }
         );
-        Takedowns::admit(place, &manifest, has_readers)?;
+        if is_pinned {
+            Takedowns::admit(place, &manifest, has_readers)?;
+        } else {
+            ensure!(
+                Takedowns::read_if_allowed(place)?.drops(&manifest)?.is_empty(),
+                "this would deliver samples that are taken down from {place}; give a --view without them, which \
+                 `reshuffle index --block FILE --view NAME` makes"
+            );
+        }
         allow_for_changes(&manifest)?;
         pinning::hold_to(spec, &manifest, Strays::Ignore)?;
         if recorded.is_none() {

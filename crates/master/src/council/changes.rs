@@ -3,13 +3,18 @@
 
 use std::collections::BTreeSet;
 
-use reshuffle_plan::{JobSpec, grid::SampleSet};
+use reshuffle_plan::{JobSpec, Membership, grid::SampleSet};
 use reshuffle_wire::{
     control::RunId,
     record::{JobName, JobRecord, RecordLabel},
 };
 
 use super::Council;
+
+/// Each member is sent the whole list of dropped samples, and a master's unsent messages are bounded.
+const DROPPED_BYTES_FOR_ALL: usize = 1 << 30;
+/// By default etcd takes requests of 1.5 MiB, and it gets the list in base 64.
+const DROPPED_BYTES_IN_ETCD: usize = 1_000_000;
 
 #[derive(Default)]
 pub struct KnownChanges {
@@ -128,11 +133,24 @@ impl Council {
                     && own.removals().iter().flat_map(|it| it.samples.iter()).all(|&id| down.has(id))
             });
             self.changes.complete = own.and_then(|own| Some(self.completing(own)).filter(|all| all != own));
-            let error = self.complete_settings().and_then(|all| all.grid.as_ref()?.check(&all.sizes).err());
+            let members = self.latest().map_or(&self.config.members, |it| &it.payload.roster.members);
+            let error = self.complete_settings().and_then(|all| {
+                // No master was asked whether this job has room for a takedown.
+                let room =
+                    if self.takedowns_of(all).is_empty() { usize::MAX } else { self.room_for_drops(members) };
+                let grid = all.grid.as_ref()?;
+                grid.check(&all.sizes).and_then(|()| grid.check_dropped_bytes(room)).err()
+            });
             self.changes.excess = error
                 .map(|error| format!("the job cannot have all the changes that its copies have: {error}"));
             (self.changes.basis, self.changes.has_only_takedowns) = (Some(basis), has_only_takedowns);
         }
+    }
+
+    /// How many bytes the list of dropped samples may take.
+    pub fn room_for_drops(&self, members: &Membership) -> usize {
+        let for_each_member = DROPPED_BYTES_FOR_ALL / members.names().len();
+        for_each_member.min(if self.has_etcd() { DROPPED_BYTES_IN_ETCD } else { usize::MAX })
     }
 
     /// The job's settings with every change that is known, if they lack any.
