@@ -23,4 +23,4 @@ The job that had the two outages was replayed twice after that fix, with its fir
 **A refused addition.** In job 0 of `run.py --seed 7703103 --transport relay --readers changes`, the round `no_corpus` restarted every master with no `--corpus`. A later `corpus add` then exited with
 "the master was given no corpus; give --manifest". The check counts any refusal as a lack of progress. Nothing was lost, and 0.4.0 has the same refusal.
 The command could fall back on the place in the record. But such a master writes no change files, so that would invite additions that only disks keep. We changed neither the product nor the check, and that seed still fails.
-The better fix is a master that keeps changes at the record's place, as it already reads them there.
+The better fix is a master that keeps changes at the record's place, as it already reads them there. [That has since been built](takedowns.md#a-master-with-no-corpus).

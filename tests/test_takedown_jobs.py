@@ -83,7 +83,7 @@ def test_a_job_without_readers_is_refused_unless_its_view_blocks_them(
     done = command("run", *flags, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 0, taking, 1)
     assert (done.returncode != 0, done.stdout, "--block" in done.stderr) == (True, "", True), done.stderr
     assert "--block" in refusal("run", *flags, "--dir", tmp_path / "m0", "--", "true")
-    assert "--block" in refusal("bench", *flags, "--workers", 1)
+    assert "--block" in refusal("bench", *flags, "--workers", 1, "--epochs", 1)
     assert "--block" in refusal("up", *flags, "--dir", tmp_path / "up", "--workers", 1)
     output_of("index", folder, "--manifest", path, "--view", "rest", "--block", gone)
     ((keys,),) = launch(tmp_path / "view", [0], *flags, "--view", "rest", machines=1)[0]
@@ -260,6 +260,9 @@ def test_a_blank_master_with_no_corpus_finds_it_by_the_record(
         take_down(path, keys[:4])
         if readers:
             assert keys_of(nodes, 2) == set(keys[5::2])
+            done = nodes.command("corpus", "drop", "--keys", listing(keys[5:6]))
+            assert (done.returncode, done.stderr) == (0, "dropped 1 samples\n")
+            assert path.with_name("job.change-1").exists()
         else:
             wait_until(lambda: times_out(nodes, 2) and nodes.processes.ended(), "the master has refused")
             nodes.await_log("m0", "--block")

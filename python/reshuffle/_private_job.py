@@ -25,8 +25,9 @@ trap : HUP INT PIPE TERM
 folder=$1 manifest=$2 view=$3
 shift 3
 copy() { cp -- "$manifest$1" "$folder/manifest$1"; }
+link() { ln -s -- "$manifest" "$folder/manifest.original"; }
 mkdir -m 700 -- "$folder" || exit
-if [ -z "$manifest" ] || { copy "" && ln -s -- "$manifest" "$folder/manifest.original" && { [ -z "$view" ] || copy "$view"; }; }; then
+if [ -z "$manifest" ] || { copy "" && link && { [ -z "$view" ] || copy "$view"; }; }; then
     "$@" </dev/null &
     exec >/dev/null 2>&1
     read -r _
@@ -68,7 +69,7 @@ class PrivateJob:
         if manifest is not None:
             os.stat(manifest)  # raises the usual error if there is none
             os.stat(manifest + view)
-            # The job gets a copy, since it writes notes beside its manifest. A link leads it to the takedowns.
+            # The job gets a copy, since it writes notes beside its manifest. A link leads to the takedowns.
             manifest = os.path.join(os.getcwd(), manifest)
             command.append(f"--manifest={folder}/manifest")
         environment = {name: it for name, it in os.environ.items() if not name.startswith("RESHUFFLE_")}

@@ -44,7 +44,7 @@ RULES = {
     "stands_still": "D34 D194 D195 D207",
     "same_steps": "G2 G3",
     "by_weight": "G8 G9",
-    "corpus_is_kept": "G10 G11",
+    "corpus_is_kept": "G10 G11 G21",
     "erased": "G12",
     "trained_once": "D20 D66 D68",
     "all_epochs": "D68 D99",

@@ -221,6 +221,11 @@ impl RunArgument {
             beside.flatten().map(|it| it.path()).filter(|it| it.extension() == Some("manifest".as_ref()));
         let path = own_manifests.into_iter().chain(beside).find(is_the_jobs);
         let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
+        // A master that was given no corpus has only the record's word for where the manifest is.
+        let home = status.home.as_deref().filter(|_| given.is_none() && path.as_os_str().is_empty());
+        if let Some(found) = home.and_then(|it| ManifestPlace::recorded_as(it)?.find_beside(spec.corpus)) {
+            return Ok(found);
+        }
         ensure!(
             given.is_some() || !path.as_os_str().is_empty(),
             "the master was given no corpus; give --manifest"

@@ -72,6 +72,9 @@ impl Master {
                 }),
             ..self.director.status(now, self.waiting_for(now))
         };
+        if let Some(place) = self.place_of_the_manifest() {
+            status.corpus.pinned = place.into();
+        }
         if self.is_idle_standby() {
             status.stragglers.clear();
         }

@@ -205,9 +205,9 @@ impl Master {
         self.council.latest()?.payload.home.as_deref()
     }
 
-    /// Whether this master writes the job's changes beside a `--manifest` of its own.
+    /// Whether this master writes the job's changes beside a `--manifest`: its own, or else the record's.
     pub(crate) fn has_change_files(&self) -> bool {
-        !self.config.corpus.pinned.is_empty() && self.spec().is_some_and(|it| it.grid.is_some())
+        self.place_of_changes().is_some()
     }
 
     fn is_of_the_job(&self, errand: &Errand) -> bool {

@@ -50,23 +50,23 @@ pub trait Kind: PartialEq + Serialize + DeserializeOwned {
     const IF_LOST: &str;
 
     fn is_valid(&self) -> bool;
+}
 
-    /// JSON whose first field is a checksum of the bytes after it.
-    fn encode(&self) -> Vec<u8> {
-        let fields = &serde_json::to_vec(self).expect("an entry is plain data")[1..];
-        [head_of(fields).as_bytes(), fields].concat()
-    }
+/// JSON whose first field is a checksum of the bytes after it.
+pub fn encode(entry: &impl Serialize) -> Vec<u8> {
+    let fields = &serde_json::to_vec(entry).expect("an entry is plain data")[1..];
+    [head_of(fields).as_bytes(), fields].concat()
+}
 
-    /// The files of 0.3.0 have no checksum. One that does not hold is refused as an unknown field.
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        let entry = match bytes.split_at_checked(head_of(b"").len()) {
-            Some((head, fields)) if head == head_of(fields).as_bytes() => {
-                serde_json::from_slice::<Self>(&[b"{", fields].concat())
-            }
-            _ => serde_json::from_slice(bytes),
-        };
-        entry.ok().filter(Self::is_valid)
+/// The files of 0.3.0 have no checksum. One that does not hold is refused as an unknown field.
+pub fn decode<E: DeserializeOwned>(bytes: &[u8]) -> Option<E> {
+    match bytes.split_at_checked(head_of(b"").len()) {
+        Some((head, fields)) if head == head_of(fields).as_bytes() => {
+            serde_json::from_slice(&[b"{", fields].concat())
+        }
+        _ => serde_json::from_slice(bytes),
     }
+    .ok()
 }
 
 fn head_of(fields: &[u8]) -> String {
@@ -129,7 +129,7 @@ impl<E: Kind> ChangeFiles<E> {
             "there is no manifest at {}; mount it, or correct the master's --manifest",
             self.manifest
         );
-        file.create(&mut &entry.encode()[..]).with_context(|| format!("cannot write {file}"))?;
+        file.create(&mut &encode(entry)[..]).with_context(|| format!("cannot write {file}"))?;
         let written = self.read(number)?;
         ensure!(written.is_some(), "{file} is not there, though it was just written");
         self.entries.extend(written);
@@ -160,7 +160,7 @@ impl<E: Kind> ChangeFiles<E> {
     fn put_back(&mut self) {
         for (number, entry) in (1..).zip(mem::take(&mut self.entries)) {
             if matches!(self.read(number), Ok(None)) {
-                _ = self.file(number).create(&mut &entry.map_or(PLACEHOLDER.into(), |it| it.encode())[..]);
+                _ = self.file(number).create(&mut &entry.map_or(PLACEHOLDER.into(), |it| encode(&it))[..]);
             }
         }
     }
@@ -208,7 +208,7 @@ impl<E: Kind> ChangeFiles<E> {
                 "put it back, or install the version of reshuffle that wrote it",
             )
         };
-        E::decode(&bytes).map(|entry| Some(Some(entry))).ok_or_else(damaged)
+        decode(&bytes).filter(E::is_valid).map(|entry| Some(Some(entry))).ok_or_else(damaged)
     }
 
     fn file(&self, number: usize) -> ManifestPlace {
@@ -233,11 +233,11 @@ mod tests {
     fn every_flipped_bit_is_noticed() {
         let settings = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
         let entry = Entry { job: "ours".parse().ok(), settings };
-        let mut bytes = entry.encode();
-        assert!(Entry::decode(&bytes) == Some(entry));
+        let mut bytes = encode(&entry);
+        assert!(decode::<Entry>(&bytes) == Some(entry));
         for bit in 0..bytes.len() * 8 {
             bytes[bit / 8] ^= 1 << (bit % 8);
-            assert!(Entry::decode(&bytes).is_none(), "bit {bit}");
+            assert!(decode::<Entry>(&bytes).is_none(), "bit {bit}");
             bytes[bit / 8] ^= 1 << (bit % 8);
         }
     }

@@ -23,6 +23,7 @@ pub mod security;
 pub mod settings;
 pub mod sharing;
 pub mod takedowns;
+mod takedowns_found;
 pub mod unchosen_eraser;
 pub mod units;
 pub mod views;

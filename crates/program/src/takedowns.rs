@@ -13,6 +13,7 @@ use crate::{
     kept_changes::is_read_only,
     logging,
     pinning::ManifestPlace,
+    takedowns_found::{find_all, note_all},
 };
 
 /// Over all takedowns of a manifest. It bounds the files, and so the time that every launch spends on them.
@@ -42,6 +43,8 @@ pub struct Refused(pub String);
 
 pub struct Takedowns {
     manifest: ManifestPlace,
+    /// Where any links lead.
+    home: ManifestPlace,
     /// Beside each link on the way to the manifest, since it may be pointed at another, and last beside the manifest itself.
     places: Vec<ChangeFiles<Takedown>>,
 }
@@ -58,7 +61,9 @@ impl Takedowns {
         };
         let names = original.iter().chain([manifest]).flat_map(ManifestPlace::through_links);
         let places = names.map(ChangeFiles::beside).collect();
-        Self { manifest: manifest.clone(), places }
+        let home =
+            original.as_ref().unwrap_or(manifest).through_links().pop().expect("a manifest has a place");
+        Self { manifest: manifest.clone(), home, places }
     }
 
     pub fn read(manifest: &ManifestPlace) -> Result<Self, CorpusError> {
@@ -128,7 +133,7 @@ impl Takedowns {
 
     /// Tells the manifest which samples are taken down. Returns each takedown's, by their ids in the whole manifest.
     pub fn apply_to(&self, manifest: &Manifest) -> Result<Vec<SampleSet>, CorpusError> {
-        let in_whole = Takedown::find_all(&self.all(), manifest.whole())?;
+        let in_whole = find_all(&self.all(), manifest.whole(), &self.home)?;
         manifest.allow_for_takedowns(&in_whole);
         Ok(in_whole)
     }
@@ -150,6 +155,11 @@ impl Takedowns {
         Ok(drops)
     }
 
+    /// Spares all who use this new manifest the search for the samples that were taken down from earlier ones.
+    pub fn carry_over_to(&self, whole: &Manifest) -> Result<()> {
+        note_all(&self.all(), whole, &self.home)
+    }
+
     /// Lets checks of the corpus allow for the takedowns, as far as those can be read.
     pub fn allow_for(place: Option<&ManifestPlace>, manifest: &Manifest) {
         if let Some(Err(error)) = place.map(|it| Self::read(it)?.apply_to(manifest)) {
@@ -160,9 +170,9 @@ impl Takedowns {
     /// Returns how many of these samples of the `whole` manifest were not taken down yet, once the files durably have all.
     pub fn add(&mut self, whole: &Manifest, samples: &SampleSet) -> Result<usize> {
         self.catch_up()?;
-        let home = self.places.len() - 1;
-        let new = self.add_at(home, whole, samples)?;
-        for link in 0..home {
+        let links = self.places.len() - 1;
+        let new = self.add_at(links, whole, samples)?;
+        for link in 0..links {
             match self.add_at(link, whole, samples) {
                 Err(error) if is_read_only(&error) => {
                     logging::warning(&format!("{error:#}; so do not point that link at another manifest"));
@@ -188,7 +198,7 @@ impl Takedowns {
         );
         loop {
             let unseen = Vec::from_iter(files.entries().skip(earlier.len()).map(|it| it.1));
-            earlier.extend(Takedown::find_all(&unseen, whole)?);
+            earlier.extend(find_all(&unseen, whole, &self.home)?);
             let down = HashSet::<&SampleId>::from_iter(earlier.iter().flat_map(|it| it.iter()));
             let new = samples.retaining(|id| !down.contains(id));
             if new.is_empty() {

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use reshuffle_corpus::{IndexOptions, Location, Manifest, Strays, default_staging_root};
 use reshuffle_program::{
     corpus::{CorpusSpec, SelectionFlags, describe_validation},
-    flags, indexing,
+    flags, indexing, logging,
     pinning::{self, ManifestPlace},
     takedowns::Takedowns,
     units::show_bytes,
@@ -45,7 +45,10 @@ pub fn run(args: Args) -> Result<()> {
     let view = corpus.view.as_ref().map(|name| args.lists.open().map(|lists| (name, lists))).transpose()?;
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
-    let manifest = match (&place, still_whole(&place, &corpus)?) {
+    // Indexing says what is wrong with a place, and needs nothing of its takedowns.
+    let takedowns = Takedowns::read(&place).ok().filter(|it| !it.is_empty());
+    let kept = takedowns.as_ref().map_or(Ok(None), |it| still_whole(&place, &corpus, it))?;
+    let manifest = match (&place, kept) {
         (_, Some(kept)) => kept,
         (ManifestPlace::Path(path), None) => {
             if let Ok(found) = Manifest::open(path) {
@@ -67,6 +70,9 @@ pub fn run(args: Args) -> Result<()> {
             made
         }
     };
+    if let Some(Err(error)) = takedowns.map(|it| it.carry_over_to(&manifest)) {
+        logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
+    }
     if !args.no_staging {
         indexing::stage_all(&corpus, &manifest)?;
     }
@@ -86,11 +92,13 @@ pub fn run(args: Args) -> Result<()> {
     view.map_or(Ok(()), |(name, lists)| index_view::make(&manifest, &place, name, lists))
 }
 
-/// The manifest that is there, if it has takedowns, and the corpus lacks at most the files that hold nothing else. Indexing
+/// The manifest that is there, if the corpus lacks at most the files that hold only taken-down samples. Indexing
 /// would make another of the remaining files, which no job or view of this one could use.
-fn still_whole(place: &ManifestPlace, corpus: &CorpusSpec) -> Result<Option<Manifest>> {
-    // Indexing says what is wrong with a place, and replaces a damaged manifest.
-    let Some(takedowns) = Takedowns::read(place).ok().filter(|it| !it.is_empty()) else { return Ok(None) };
+fn still_whole(
+    place: &ManifestPlace,
+    corpus: &CorpusSpec,
+    takedowns: &Takedowns,
+) -> Result<Option<Manifest>> {
     let found = place.find().ok().flatten().filter(|it| !it.is_view() && it.selection() == corpus.selection);
     let Some(found) = found.filter(|it| takedowns.apply_to(it).is_ok()) else { return Ok(None) };
     match pinning::hold_to(corpus, &found, Strays::Refuse) {

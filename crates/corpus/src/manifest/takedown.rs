@@ -92,6 +92,11 @@ impl Takedown {
         Ok(takedowns.iter().zip(&marks).map(found).collect())
     }
 
+    /// All that decides which samples it has in another manifest.
+    pub fn marks_as_text(&self) -> &str {
+        &self.marks
+    }
+
     fn marks(&self) -> Vec<Mark> {
         let bytes = STANDARD.decode(&self.marks).unwrap_or_default();
         let mark = |pair: &[[u8; 8]; 2]| {

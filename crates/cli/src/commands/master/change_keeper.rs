@@ -42,7 +42,7 @@ impl ChangeKeeper {
             let (mut logged, mut is_at_home, mut files) = (None, false, HashMap::new());
             for errand in to_do {
                 let name = errand.name.as_ref();
-                let may_write = !paths.pinned.is_empty() && kept_changes::copy_mark_of(&paths).is_none();
+                let may_write = kept_changes::copy_mark_of(&paths).is_none();
                 let place = match reachable(&errand.place) {
                     Ok(place) => place,
                     Err(error) => {
