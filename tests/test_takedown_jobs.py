@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import contextlib
+import itertools
 import json
 import shutil
 import sys
@@ -123,6 +124,19 @@ def test_no_epoch_is_released_past_a_damaged_takedown(up, tmp_path, folder, samp
         wait_until(lambda: "damaged" in (job.status()["next"]["blocked"] or ""), "status names the file")
         (tmp_path / "twin.takedown-1").replace(path.with_name("job.takedown-1"))
     assert epoch.result() == set(keys[2:])
+
+
+def test_a_launch_that_it_races_with_lacks_it(tmp_path, store, folder, samples, url, take_down):
+    """It comes after the launch has read the takedowns, as its master begins to."""
+    keys, looks = list(samples), itertools.count()
+
+    def come_between(request):
+        if request.path == "/job.takedown-1" and next(looks) == 1:
+            take_down(store.root / "job", keys[:2])
+
+    store.interfere = come_between
+    slices = launch(tmp_path, [0], "--corpus", folder, "--manifest", url, "--readers", 2, machines=1)[0]
+    assert set(slices[0][0]) == set(keys[2:])
 
 
 def test_a_jobs_own_changes_go_with_it_and_others_are_warned(tmp_path, folder, samples, path, listing):
@@ -247,6 +261,8 @@ def test_a_blank_master_with_no_corpus_finds_it_by_the_record(
         "peers",
         *readers,
     ]
+    take_down(path, keys[6:7])
+    (folder / keys[6]).unlink()
     with contextlib.closing(nodes):
         nodes.start("master", "m0", *master, *corpus)
         nodes.start("sender", "s0", "--master", nodes.address, *corpus)

@@ -1,0 +1,60 @@
+# Takedowns
+
+A drop needs a live master and belongs to one job. A tester branched a job under another `--job`, and the branch trained on all eight samples that its trunk had dropped.
+[`reshuffle takedown`](../docs/takedowns.md) writes a drop beside the manifest instead, and every master takes it in through the ballot that already adds changes which a record lacks.
+
+## Where it is kept
+
+| option | outcome |
+|---|---|
+| An entry among `MANIFEST.change-N` | Not built. The look before a release would then also bring in other jobs' changes, a job without readers would depend on every other job's files, and the manual tells operators to blank the files of finished jobs |
+| Files named by their content | Not built. They need no conditional write, but finding them needs a listing, which web servers and narrow keys lack. And they have no order, while checkpoints name drops in order |
+| A second numbered series, `MANIFEST.takedown-N` | Chosen. It shares the change files' code for checksums, gaps and witnesses, and "is there a new one?" is one request for the next number |
+
+The price is that 0.4.0 does not see them, where it would have refused an unknown change file.
+
+Two writers of one number are told apart by the store's conditional write. The writer of manifests falls back on "look, then write" where a store has none, and one that ignores the header gives no sign at all. Either could lose a confirmed takedown.
+So the command first writes one object twice, and goes on only if the second write is turned down. A folder must take a hard link.
+
+## Ids, keys or bytes
+
+Ids are small, and a master needs no manifest for them. But `reshuffle index` replaces a manifest at a path, and every id then moves. Keys survive that, but a row's key is its position.
+So a file has the ids, and for each sample 8 bytes of hash of its key and 8 of its content: 22 MB at the cap. In another manifest it has the same keys, and the same bytes where a key is gone or has changed.
+
+The first rule for bytes had no limit. One empty row that was taken down and deleted would then have taken millions of others down, and stopped every job at its limit on drops. Bytes that over eight samples have now count as boilerplate.
+
+## The look before a release
+
+A look must begin after the epoch is asked for. It could begin at the first member's request, and so hide behind the stragglers. It begins at the last one's, which costs at most one request, and also holds for a trainer that takes a request back. It overlaps with any wait for the slices.
+
+- **It has its own thread and connection.** The keeper of change files lists twice and reads twice for each look, makes a client for each request, and waits out outages for good.
+- **A denial is not looked into.** S3 denies a missing object to keys that may not list, and proving that takes 0.3 s of pauses. A routine look does so every 10 s, on a second thread.
+- **Routine looks are needed anyway.** Files may be deleted at once, and a delivery that waits for one reaches no release.
+- **A store that is down costs 5 s once,** and then 1 s whenever a new look is begun. A file that is there but damaged holds the job, since going on would train on known takedowns.
+
+A first design wrote each takedown into the job's own change files too, as any change that a record has. Those files tie a name to its settings, so one takedown would have refused every named job after an unnamed trial. A job now writes them only once it has a change of its own.
+
+## What the first version missed
+
+- `Dataset(corpus=...)` copies its manifest, and so escaped. It now leaves a link to the original beside the copy.
+- Staged copies are of whole files, so a job on a view kept the bytes of taken-down samples that it had not chosen. Its senders now erase those.
+- After files were deleted, `reshuffle index --view` made another manifest, which a URL refuses. It now keeps one that lacks only spent files.
+- Uniting drops sorted all earlier ids for each new one, which is quadratic in the number of takedowns. It builds one hash set now.
+
+## Times
+
+`python benchmarks/takedown.py`, three runs each, on four cores of a busy machine:
+
+TABLE
+
+A takedown reads the manifest until it has found all keys, as `corpus drop` does. The last row was 10.9 to 11.7 s at 10 million samples, since each `open` searched the new manifest. `index` now notes what it has found.
+
+## Checks
+
+The check of promises has a round `takedowns`. We planted a bug, by which a release asks for no look (`asked != self.watch.asked` in `takedown_watch.rs` made false). Seed 11 then had 227 breaches of `corpus_is_kept` in its first job, and four tests failed. Without the bug that seed was clean.
+The simulation has no files beside a manifest, so it does not have takedowns.
+
+## A master with no corpus
+
+[A check](checks-after-the-four-rules.md) once had `corpus add` refused, after all masters had restarted on blank disks with no `--corpus`. Such a master already read changes at the record's `--manifest`.
+It now writes them there too, under the same guard against empty mount points, and the command finds the job's manifest or view at that place.
