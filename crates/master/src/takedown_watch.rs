@@ -17,8 +17,9 @@ const PAUSE_AFTER_A_FAILURE: Duration = ms(1000);
 /// How long a release waits for the store, and how long once that has failed.
 const PATIENCE: Duration = ms(5000);
 const PATIENCE_AFTER_A_FAILURE: Duration = ms(1000);
-/// A takedown that has been found may take a pass over the manifest.
-const PATIENCE_FOR_NEWS: Duration = ms(600_000);
+/// How long it waits once the store has shown a new takedown, for the file and then for any pass over the manifest.
+const PATIENCE_FOR_NEWS: Duration = ms(30_000);
+const PATIENCE_FOR_A_SEARCH: Duration = ms(600_000);
 /// A ballot that must know the takedowns goes by a look that has ended no longer ago.
 const LOOK_HOLDS_FOR: Duration = ms(30_000);
 
@@ -37,6 +38,14 @@ pub struct Look {
     number: u64,
 }
 
+/// How far a look has come that has found a new takedown.
+#[derive(Clone, Copy)]
+pub enum LookStage {
+    Reading,
+    /// For its samples in the job's manifest.
+    Searching,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum LookFailure {
     /// Nothing shows whether there is a new takedown, so the job goes on.
@@ -53,6 +62,8 @@ pub struct TakedownWatch {
     routine_at: Time,
     /// The number of the last urgent look that has ended, and when it did.
     ended: (u64, Time),
+    /// The number of the look that searches the manifest. An urgent one may be waiting for it.
+    searching: Option<u64>,
     /// An urgent look with at least this number is wanted.
     wanted: u64,
     /// The serial of the last release, and what all members ask for after it.
@@ -106,16 +117,20 @@ impl Master {
         })
     }
 
-    /// The store has answered that look, and has a takedown that is yet to be read.
-    pub fn note_news_of(&mut self, look: &Look) {
-        if let Some(urgent) = self.watch.urgent.as_mut().filter(|_| look.is_urgent) {
-            urgent.patience = PATIENCE_FOR_NEWS;
+    pub fn note_stage_of(&mut self, look: &Look, stage: LookStage) {
+        match (stage, &mut self.watch.urgent) {
+            (LookStage::Reading, Some(urgent)) if look.is_urgent => urgent.patience = PATIENCE_FOR_NEWS,
+            (LookStage::Reading, _) => {}
+            (LookStage::Searching, _) => self.watch.searching = Some(look.number),
         }
     }
 
     /// Takes all of the job's takedowns, each as a drop.
     pub fn finish_look(&mut self, now: Time, look: Look, outcome: Result<Vec<SampleSet>, LookFailure>) {
         self.has_news = true;
+        if self.watch.searching.take_if(|it| *it == look.number).is_some() {
+            self.watch.urgent.iter_mut().for_each(|it| it.began = now);
+        }
         match look.is_urgent {
             true => (self.watch.urgent, self.watch.ended) = (None, (look.number, now)),
             false => self.watch.routine_at = now + ROUTINE_EVERY,
@@ -172,7 +187,8 @@ impl Master {
 
     /// A master that was paused gives the store its time again.
     fn is_look_overdue(&self, now: Time) -> bool {
-        self.watch.urgent.as_ref().is_some_and(|it| now >= it.began.max(self.woke_at) + it.patience)
+        let search = self.watch.searching.map(|_| PATIENCE_FOR_A_SEARCH);
+        self.watch.urgent.as_ref().is_some_and(|it| now >= it.began.max(self.woke_at) + search.unwrap_or(it.patience))
     }
 
     pub(crate) fn may_release_past_takedowns(&self, now: Time) -> bool {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use reshuffle_corpus::{CorpusError, Manifest};
-use reshuffle_master::{Look, LookFailure, Master};
+use reshuffle_master::{Look, LookFailure, LookStage, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::SampleSet;
 use reshuffle_program::{
@@ -26,8 +26,12 @@ type Outcome = Result<Vec<SampleSet>, LookFailure>;
 pub struct TakedownLooks {
     urgent: Sender<Look>,
     routine: Sender<Look>,
-    /// One with no outcome says that the look has found a new takedown.
-    reports: Receiver<(Look, Option<Outcome>)>,
+    reports: Receiver<(Look, Report)>,
+}
+
+enum Report {
+    Stage(LookStage),
+    End(Outcome),
 }
 
 impl TakedownLooks {
@@ -46,7 +50,7 @@ impl TakedownLooks {
                         _ = report.send((look.clone(), outcome));
                         wake();
                     };
-                    tell(Some(shared.look(&look, &mut lookout, || tell(None))));
+                    tell(Report::End(shared.look(&look, &mut lookout, &|stage| tell(Report::Stage(stage)))));
                 }
             });
             looks
@@ -55,10 +59,10 @@ impl TakedownLooks {
     }
 
     pub fn deliver(&self, now: Time, master: &mut Master) {
-        for (look, outcome) in self.reports.try_iter() {
-            match outcome {
-                Some(outcome) => master.finish_look(now, look, outcome),
-                None => master.note_news_of(&look),
+        for (look, report) in self.reports.try_iter() {
+            match report {
+                Report::Stage(stage) => master.note_stage_of(&look, stage),
+                Report::End(outcome) => master.finish_look(now, look, outcome),
             }
         }
     }
@@ -89,14 +93,14 @@ struct Reading {
 
 impl Shared {
     /// As long as nothing is new, it takes one request.
-    fn look(&self, look: &Look, lookout: &mut Lookout, tell_of_news: impl Fn()) -> Outcome {
+    fn look(&self, look: &Look, lookout: &mut Lookout, tell: &dyn Fn(LookStage)) -> Outcome {
         let place = ManifestPlace::recorded_as(&look.place)
             .ok_or_else(|| LookFailure::Unreachable("it is no path or URL; give --manifest".into()))?;
-        let last = locked(&self.last).clone().filter(|it| it.of == (look.place.clone(), look.corpus));
+        let last = self.last_for(look);
         let next_files =
             last.as_ref().map_or_else(|| Takedowns::beside(&place).next_files(), |it| it.next_files.clone());
         match (lookout.finds_any(&next_files), &last) {
-            (Ok(true), _) => tell_of_news(),
+            (Ok(true), _) => tell(LookStage::Reading),
             // A mount point has no takedowns, and must not be given any.
             (Ok(false), _) if matches!(place, ManifestPlace::Path(_)) && place.is_shown_absent() => {
                 return Err(LookFailure::Unreachable("there is no manifest; mount its share".into()));
@@ -114,17 +118,25 @@ impl Shared {
             (Err(error), _) if !error.is_denied() => return Err(LookFailure::Unreachable(error.to_string())),
             _ => {}
         }
-        self.read(look, &place, last)
+        self.read(look, &place, tell)
     }
 
-    fn read(&self, look: &Look, place: &ManifestPlace, last: Option<Reading>) -> Outcome {
+    fn last_for(&self, look: &Look) -> Option<Reading> {
+        locked(&self.last).clone().filter(|it| it.of == (look.place.clone(), look.corpus))
+    }
+
+    fn read(&self, look: &Look, place: &ManifestPlace, tell: &dyn Fn(LookStage)) -> Outcome {
         let mut files = locked(&self.files);
         files.take_if(|it| it.0 != look.place);
+        // The other thread may just have read them.
+        let last = self.last_for(look);
         let takedowns = &mut files.get_or_insert_with(|| (look.place.clone(), Takedowns::beside(place))).1;
         let outcome =
             takedowns.catch_up().and_then(|()| match last.filter(|it| it.version == takedowns.version()) {
                 Some(Reading { outcome: Ok(drops), .. }) => Ok(drops),
-                _ => self.drops(takedowns, place, look.corpus),
+                _ => {
+ tell(LookStage::Searching);
+ self.drops(takedowns, place, look.corpus) }
             });
         let outcome = outcome.map_err(|error| match error.is_transient() || error.is_denied() {
             true => LookFailure::Unreachable(error.to_string()),
