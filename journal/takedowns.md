@@ -45,9 +45,15 @@ A first design wrote each takedown into the job's own change files too, as any c
 
 `python benchmarks/takedown.py`, three runs each, on four cores of a busy machine:
 
-TABLE
+| seconds | 10,000 samples | 10 million samples |
+|---|---|---|
+| a takedown of 1 key | 0.014 to 0.034 | 0.7 to 2.4 |
+| one of half the samples, or of the cap | 0.027 to 0.048 | 6.3 to 7.5, in 0.28 GB |
+| the first sample of `open` after that | 0.018 to 0.024 | 0.11 to 0.12 |
+| the same through a view | 0.021 to 0.027 | 0.66 to 0.82 |
+| the same after indexing anew, with no notes | 0.027 to 0.034 | 10.9 to 11.7 |
 
-A takedown reads the manifest until it has found all keys, as `corpus drop` does. The last row was 10.9 to 11.7 s at 10 million samples, since each `open` searched the new manifest. `index` now notes what it has found.
+A takedown reads the manifest until it has found all keys, as `corpus drop` does. The last row was the worst gap, since each `open` searched the new manifest. `index` now notes what it has found.
 
 ## Checks
 

@@ -188,7 +188,10 @@ impl Master {
     /// A master that was paused gives the store its time again.
     fn is_look_overdue(&self, now: Time) -> bool {
         let search = self.watch.searching.map(|_| PATIENCE_FOR_A_SEARCH);
-        self.watch.urgent.as_ref().is_some_and(|it| now >= it.began.max(self.woke_at) + search.unwrap_or(it.patience))
+        self.watch
+            .urgent
+            .as_ref()
+            .is_some_and(|it| now >= it.began.max(self.woke_at) + search.unwrap_or(it.patience))
     }
 
     pub(crate) fn may_release_past_takedowns(&self, now: Time) -> bool {

@@ -135,8 +135,9 @@ impl Shared {
             takedowns.catch_up().and_then(|()| match last.filter(|it| it.version == takedowns.version()) {
                 Some(Reading { outcome: Ok(drops), .. }) => Ok(drops),
                 _ => {
- tell(LookStage::Searching);
- self.drops(takedowns, place, look.corpus) }
+                    tell(LookStage::Searching);
+                    self.drops(takedowns, place, look.corpus)
+                }
             });
         let outcome = outcome.map_err(|error| match error.is_transient() || error.is_denied() {
             true => LookFailure::Unreachable(error.to_string()),
