@@ -137,7 +137,7 @@ impl Holdings {
 
     /// Makes room for so many more, and gives back what is beyond that.
     pub fn expect(&mut self, more: usize) {
-        self.rows.shrink_to_fit();
+        self.rows.shrink_to(self.rows.len() + more);
         self.rows.reserve_exact(more);
         if self.row_numbers.capacity() < self.rows.len() + more {
             // The table's own way to grow would take the rows in no order, and miss the cache for each.

@@ -548,8 +548,10 @@ impl EpochState {
         self.phase = Phase::Planning { is_outdated: false };
     }
 
-    pub fn foresee_if_due(&mut self, pool: &mut dyn DiskPool) {
-        let is_due = self.is_in_effect() && !self.foresight.is_under_way;
+    /// It can wait for as long as the trainers' own slice is being refilled.
+    pub fn foresee_if_due(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) {
+        let has_time = cache.plan().kept_room_bytes() == 0 || cache.plan().is_complete();
+        let is_due = self.is_in_effect() && !self.foresight.is_under_way && has_time;
         if let Some(task) = self.foresight.due.take_if(|_| is_due) {
             self.foresight.is_under_way = true;
             pool.submit(Task::Foresee(Box::new(task)));

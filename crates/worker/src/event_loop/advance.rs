@@ -127,7 +127,7 @@ impl Worker {
         if !state.awaits_drain() {
             state.apply_plan(now, cache);
         }
-        state.foresee_if_due(&mut self.pool);
+        state.foresee_if_due(cache, &mut self.pool);
         self.demands.yields_room = state.goal.is_some_and(|goal| goal.yields_room);
         if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
             out.fail(format!("worker {} {line}", self.name));
