@@ -36,7 +36,7 @@ from cluster.processes import output_of
 
 BATCH_BYTES = 256 << 10
 SECTOR_BYTES = 512
-COLUMNS = "size, B | epoch, MB/s | CPU, s/GB | a trainer, MB/s | dirtied | written | read | reads/MB"
+COLUMNS = "size, B | epoch, MB/s | CPU, s/GB | a trainer, MB/s | dirtied | written | read | reads/MB | for trainers | for workers"
 
 
 def train(socket: str, batch: int, pipe: Connection) -> None:
@@ -71,14 +71,17 @@ def running(target: Any, *arguments: object) -> Iterator[multiprocessing.process
 
 
 def counters(pids: list[int], folder: Path) -> np.ndarray:
-    """Seconds, CPU seconds, bytes dirtied, and the device's bytes written, bytes read and reads."""
+    """Seconds, CPU seconds, bytes dirtied, the device's bytes written, bytes read and reads, and the bytes
+    that it read for trainers and for workers, which are the second and the first half of `pids`."""
     fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
     cpu_s = sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
-    dirtied = sum(int(Path(f"/proc/{pid}/io").read_text().split()[11]) for pid in pids)
+    own = np.array([Path(f"/proc/{pid}/io").read_text().split()[9:12:2] for pid in pids], np.int64)
+    dirtied, for_trainers = own[:, 1].sum(), own[len(pids) // 2 :, 0].sum()
     device = folder.stat().st_dev
     stat = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     io = list(map(int, stat.read_text().split())) if stat.exists() else [0] * 7
-    return np.array([time.monotonic(), cpu_s, dirtied, io[6] * SECTOR_BYTES, io[2] * SECTOR_BYTES, io[0]])
+    written, read = io[6] * SECTOR_BYTES, io[2] * SECTOR_BYTES
+    return np.array([time.monotonic(), cpu_s, dirtied, written, read, io[0], for_trainers, own[: len(pids) // 2, 0].sum()])
 
 
 def await_next_slice(cluster: Cluster, keys: Path) -> None:
@@ -115,12 +118,13 @@ def measure(size: int, folder: Path, options: argparse.Namespace) -> str:
         for epoch in range(first, first + options.epochs):
             trained += sum(count for count, _ in tell(pipes, None))
             tell(pipes, epoch + 1)
-        seconds, cpu_s, dirtied, written, read, reads = (counters(pids, folder) - before) / trained
+        seconds, cpu_s, dirtied, written, read, reads, for_trainers, for_workers = (counters(pids, folder) - before) / trained
         await_next_slice(cluster, keys)
         alone = [tell([pipe], None)[0] for pipe in pipes[: options.lone_trainers]]
     rate = statistics.median(count / seconds for count, seconds in alone)
     figures = f"{1e-6 / seconds:.0f} | {cpu_s * 1e9:.1f} | {rate / 1e6:.0f}"
-    return f"{size} | {figures} | {dirtied:.2f} | {written:.2f} | {read:.2f} | {reads * 1e6:.0f}"
+    device = f"{written:.2f} | {read:.2f} | {reads * 1e6:.0f} | {for_trainers:.2f} | {for_workers:.2f}"
+    return f"{size} | {figures} | {dirtied:.2f} | {device}"
 
 
 def main() -> None:
@@ -135,7 +139,7 @@ def main() -> None:
     parser.add_argument("--epochs", type=int, default=1)
     parser.add_argument("--lone-trainers", type=int, default=3, help="how many read alone, in turn")
     options = parser.parse_args()
-    print(f"{COLUMNS}\n(the last four are for each byte or MB trained, and the last three the device's)")
+    print(f"{COLUMNS}\n(the last six are for each byte or MB trained, and the last five the device's)")
     for size in options.sizes:
         with tempfile.TemporaryDirectory() as folder:
             print(measure(size, Path(folder), options), flush=True)
