@@ -15,6 +15,8 @@ use std::{
 
 use reshuffle_wire::local::{Lease, SliceHeader};
 
+use crate::page_cache;
+
 /// How long a descriptor is used: less than it takes to wipe a worker and bring it back, and enough for a
 /// thousand small reads.
 const REOPEN_AFTER: Duration = Duration::from_millis(2);
@@ -98,6 +100,7 @@ impl Closer {
 impl Files {
     pub fn open(header: &SliceHeader) -> io::Result<Arc<Self>> {
         let (data, lease) = (File::open(&header.data_file)?, File::open(&header.lease_file)?);
+        page_cache::read_no_further(&data);
         Ok(Arc::new(Self { data, lease, opened: Instant::now() }))
     }
 

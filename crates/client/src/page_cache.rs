@@ -41,6 +41,14 @@ pub(crate) fn read(
     Ok(rustix::io::retry_on_intr(read)?)
 }
 
+/// Turns off the kernel's read-ahead, which would go on into samples that are not the next to be read. Where there can be no
+/// hints, it stays on.
+pub(crate) fn read_no_further(file: &File) {
+    if !IS_NOWAIT_REFUSED.load(Relaxed) {
+        _ = fadvise(file, 0, None, Advice::Random);
+    }
+}
+
 /// Whether reading this byte would wait for the disk.
 pub(crate) fn lacks(file: &File, offset: u64) -> bool {
     read_cached(file, &mut [MaybeUninit::uninit()], offset)

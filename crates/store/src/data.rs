@@ -26,7 +26,7 @@ pub(crate) fn pieces(
     })
 }
 
-fn check_range(extents: &[(u64, u64)], offset: u64, len: usize) -> io::Result<()> {
+pub(crate) fn check_range(extents: &[(u64, u64)], offset: u64, len: usize) -> io::Result<()> {
     if offset.saturating_add(len as u64) > total_len(extents) {
         return Err(io::Error::new(io::ErrorKind::InvalidInput, "the range goes beyond the sample's end"));
     }

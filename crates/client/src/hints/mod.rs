@@ -25,7 +25,6 @@ use std::{
 
 use reshuffle_list::Extents;
 use reshuffle_wire::local::SliceHeader;
-use rustix::fs::{Advice, fadvise};
 
 use self::{claim::Claim, stretches::Stretches};
 use crate::{
@@ -262,8 +261,6 @@ impl Hints {
     fn with_data<T>(&self, act: impl FnOnce(&File) -> T) -> Option<T> {
         between_forks(|| {
             let files = Files::open(&self.header).ok().filter(|it| it.allow(&self.header))?;
-            // A probe would otherwise start the kernel's own read-ahead.
-            _ = fadvise(&files.data, 0, None, Advice::Random);
             Some(act(&files.data))
         })
     }

@@ -5,25 +5,23 @@
 
 use std::{fs::File, io, ops::Range};
 
-use super::{
-    aio::Context,
-    interface::{DEVICE_BLOCK_BYTES, Stretch},
-};
+use reshuffle_direct::{HugePages, aio::Context};
+
+use super::interface::{DEVICE_BLOCK_BYTES, Stretch};
 
 /// A shorter stretch goes through the cache, where it may be joined with the next before it is written out.
 const LEAST_BYTES: u64 = 64 << 10;
 const REQUEST_BYTES: usize = 1 << 20;
 /// Enough requests to keep a device busy.
 const SLOTS: usize = 4;
-/// In a huge page a request is one segment for the device, and the kernel pins it in one step.
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Samples lie end to end and arrive at any address, so they are copied to aligned memory.
+#[derive(Debug)]
 pub struct DirectWriter {
     /// Declared first, so that it ends before the memory does.
     context: Context,
     file: File,
-    memory: Vec<u8>,
+    memory: HugePages,
     /// The length of the request under way in each slot.
     under_way: [Option<usize>; SLOTS],
 }
@@ -37,11 +35,12 @@ pub fn whole_pages(stretch: &Stretch) -> Option<Range<u64>> {
 impl DirectWriter {
     /// `file` is open for direct writes. Absent if the kernel has no asynchronous I/O for us.
     pub fn new(file: File) -> Option<Self> {
-        let memory = vec![0; SLOTS * REQUEST_BYTES + HUGE_PAGE_BYTES];
-        let mut writer = Self { context: Context::new(SLOTS)?, file, memory, under_way: [None; SLOTS] };
-        let first = writer.start_of(0);
-        super::hints::prefer_huge_pages(&mut writer.memory[first..][..SLOTS * REQUEST_BYTES]);
-        Some(writer)
+        Some(Self {
+            context: Context::new(SLOTS)?,
+            file,
+            memory: HugePages::new(SLOTS / 2),
+            under_way: [None; SLOTS],
+        })
     }
 
     /// Writes the [`whole_pages`] of each stretch. No request is under way when it returns, even after a failure.
@@ -57,7 +56,7 @@ impl DirectWriter {
         let pages = whole_pages(stretch).unwrap_or_default();
         for start in pages.clone().step_by(REQUEST_BYTES) {
             let slot = self.under_way.iter().position(Option::is_none).map_or_else(|| self.wait(), Ok)?;
-            let (first, mut len) = (self.start_of(slot), 0);
+            let (first, mut len) = (slot * REQUEST_BYTES, 0);
             for piece in stretch.part(start..pages.end.min(start + REQUEST_BYTES as u64)).pieces {
                 self.memory[first + len..][..piece.len()].copy_from_slice(piece);
                 len += piece.len();
@@ -74,16 +73,5 @@ impl DirectWriter {
         let (slot, written) = self.context.wait();
         let len = self.under_way[slot].take();
         if Some(written?) == len { Ok(slot) } else { Err(io::ErrorKind::WriteZero.into()) }
-    }
-
-    /// Where the slot's part of the memory begins.
-    fn start_of(&self, slot: usize) -> usize {
-        self.memory.as_ptr().align_offset(HUGE_PAGE_BYTES) + slot * REQUEST_BYTES
-    }
-}
-
-impl std::fmt::Debug for DirectWriter {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.debug_struct("DirectWriter").field("under_way", &self.under_way).finish_non_exhaustive()
     }
 }

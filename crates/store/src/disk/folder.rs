@@ -12,12 +12,13 @@ use std::{
     },
 };
 
+use reshuffle_direct::aio;
 use reshuffle_folder::{ClaimError, Folder, Parents, no_follow, overwrite};
 
 use super::{
-    aio,
     bad_sectors::BadSectors,
     btrfs,
+    cold_reads::ColdReads,
     direct::{self, DirectWriter},
     hints, huge_pages,
     interface::{DEVICE_BLOCK_BYTES, Disk, File, Stretch, read_present},
@@ -46,6 +47,7 @@ pub struct FolderDisk {
     direct_from_bytes: u64,
     /// Made when it is first wanted. Absent if the kernel or the file system has refused.
     direct_writer: OnceLock<Mutex<Option<DirectWriter>>>,
+    cold_reads: ColdReads,
     locked_dir: Folder,
     /// Held while the header is replaced, since that changes names in the folder.
     replacing_header: Mutex<()>,
@@ -107,7 +109,7 @@ impl FolderDisk {
         hints::forbid_copy_on_write(&fs::File::open(&dir).map_err(unusable)?);
         let open = |name| OpenFile::open(&dir.join(name)).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
-        let direct_data = hints::open_direct(&dir.join(DATA)).map_err(unusable)?;
+        let direct_data = reshuffle_direct::open(&dir.join(DATA), true).map_err(unusable)?;
         let (replacing_header, names_are_durable, bad_sectors) = Default::default();
         Ok(Self {
             is_on_tmpfs: huge_pages::is_on_tmpfs(&files[File::Data as usize].handle),
@@ -117,6 +119,7 @@ impl FolderDisk {
             direct_data,
             direct_from_bytes: u64::MAX,
             direct_writer: OnceLock::new(),
+            cold_reads: ColdReads::default(),
             locked_dir,
             replacing_header,
             parents,
@@ -211,6 +214,21 @@ impl Disk for FolderDisk {
 
     fn read_at(&self, file: File, offset: u64, into: &mut [u8]) -> io::Result<()> {
         self.handle(file).read_exact_at(into, offset)
+    }
+
+    fn read_once(&self, pieces: Vec<(u64, &mut [u8])>) -> io::Result<()> {
+        let (data, mut cached) = (self.handle(File::Data), pieces);
+        if !self.is_on_tmpfs {
+            let mut cold = ColdReads::take_uncached(data, &mut cached);
+            if !self.direct_data.as_ref().is_some_and(|direct| self.cold_reads.read(direct, &mut cold)) {
+                self.read_ahead(
+                    File::Data,
+                    &mut cold.iter().map(|(offset, into)| (*offset, into.len() as u64)),
+                );
+                cached.append(&mut cold);
+            }
+        }
+        cached.into_iter().try_for_each(|(offset, into)| data.read_exact_at(into, offset))
     }
 
     fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {

@@ -3,8 +3,8 @@
 use std::{mem, os::fd::AsRawFd};
 
 pub(super) use self::system::{
-    allocate, allocate_ahead, drop_cached, forbid_copy_on_write, forbids_copy_on_write, open_direct,
-    prefer_huge_pages, punch_hole, read_ahead, start_writeback, sync_file_system,
+    allocate, allocate_ahead, drop_cached, forbid_copy_on_write, forbids_copy_on_write, punch_hole,
+    read_ahead, start_writeback, sync_file_system,
 };
 
 /// The room on the file system of an open file or folder, if that keeps count.
@@ -21,13 +21,7 @@ pub fn free_bytes(open: &impl AsRawFd) -> Option<u64> {
 
 #[cfg(target_os = "linux")]
 mod system {
-    use std::{
-        fs::File,
-        io,
-        ops::Range,
-        os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
-        path::Path,
-    };
+    use std::{fs::File, io, ops::Range, os::fd::AsRawFd};
 
     /// The kernel caches a file in aligned pieces of up to this size, and drops none that a range covers only in part.
     const FOLIO_BYTES: u64 = 2 << 20;
@@ -115,25 +109,6 @@ mod system {
         unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, len, libc::POSIX_FADV_DONTNEED) };
     }
 
-    /// `memory` must begin with a page.
-    pub fn prefer_huge_pages(memory: &mut [u8]) {
-        // SAFETY: the pages are mapped, and this advice changes none of their bytes.
-        unsafe { libc::madvise(memory.as_mut_ptr().cast(), memory.len(), libc::MADV_HUGEPAGE) };
-    }
-
-    /// A handle whose reads and writes go past the page cache. Absent if the file system has none.
-    pub fn open_direct(path: &Path) -> io::Result<Option<File>> {
-        match File::options()
-            .read(true)
-            .write(true)
-            .custom_flags(libc::O_DIRECT | libc::O_NOFOLLOW)
-            .open(path)
-        {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(None),
-            opened => opened.map(Some),
-        }
-    }
-
     fn signed(bytes: Range<u64>) -> (i64, i64) {
         (bytes.start as i64, (bytes.end - bytes.start) as i64)
     }
@@ -141,7 +116,7 @@ mod system {
 
 #[cfg(not(target_os = "linux"))]
 mod system {
-    use std::{fs::File, io, ops::Range, path::Path};
+    use std::{fs::File, io, ops::Range};
 
     pub fn allocate(_: &File, _: Range<u64>) -> io::Result<bool> {
         Ok(false)
@@ -164,10 +139,4 @@ mod system {
     pub fn read_ahead(_: &File, _: Range<u64>) {}
 
     pub fn drop_cached(_: &File, _: Range<u64>) {}
-
-    pub fn prefer_huge_pages(_: &mut [u8]) {}
-
-    pub fn open_direct(_: &Path) -> io::Result<Option<File>> {
-        Ok(None)
-    }
 }

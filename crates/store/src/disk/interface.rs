@@ -3,7 +3,7 @@
 use std::{io, ops::Range, time::Duration};
 
 /// A multiple of the block that a device reads, and that memory must be aligned to for it.
-pub const DEVICE_BLOCK_BYTES: u64 = 4096;
+pub const DEVICE_BLOCK_BYTES: u64 = reshuffle_direct::BLOCK_BYTES;
 
 /// Until then an error is taken for an outage of the disk, and afterwards for a bad sector.
 pub const READ_ERRORS_MAY_LAST: Duration = Duration::from_secs(5);
@@ -56,6 +56,12 @@ pub trait Disk: Send + Sync {
 
     /// Fills `into`, or fails with `UnexpectedEof` if the file ends first.
     fn read_at(&self, file: File, offset: u64, into: &mut [u8]) -> io::Result<()>;
+
+    /// As [`Self::read_at`] for each (offset, buffer) of the data file. Nobody will want these bytes again soon, so those that
+    /// the cache lacks need not enter it.
+    fn read_once(&self, pieces: Vec<(u64, &mut [u8])>) -> io::Result<()> {
+        pieces.into_iter().try_for_each(|(offset, into)| self.read_at(File::Data, offset, into))
+    }
 
     /// Reads the data file past any cache, and returns how much of `into` it filled before the file ended. The
     /// offset, the length and the address must be multiples of [`DEVICE_BLOCK_BYTES`].

@@ -1,9 +1,8 @@
 //! The [`Disk`] trait, and the real and the simulated disk that implement it.
 
-#[cfg(target_os = "linux")]
-mod aio;
 mod bad_sectors;
 mod btrfs;
+mod cold_reads;
 mod direct;
 mod folder;
 mod hints;
@@ -13,31 +12,6 @@ mod interface;
 mod memory;
 mod room;
 mod vectored;
-
-#[cfg(not(target_os = "linux"))]
-mod aio {
-    use std::{fs::File, io};
-
-    pub enum Context {}
-
-    pub fn read_at(file: &File, into: &mut [u8], offset: u64) -> io::Result<usize> {
-        std::os::unix::fs::FileExt::read_at(file, into, offset)
-    }
-
-    impl Context {
-        pub fn new(_: usize) -> Option<Self> {
-            None
-        }
-
-        pub unsafe fn begin_write(&mut self, _: usize, _: &File, _: &[u8], _: u64) -> io::Result<()> {
-            match *self {}
-        }
-
-        pub fn wait(&mut self) -> (usize, io::Result<usize>) {
-            match *self {}
-        }
-    }
-}
 
 #[cfg(not(target_os = "linux"))]
 mod huge_pages {

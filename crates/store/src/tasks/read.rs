@@ -37,10 +37,30 @@ impl ReadTask {
     pub fn run(&self, disk: &dyn Disk, offset: u64, into: &mut [u8]) -> io::Result<()> {
         data::read(disk, &self.extents, offset, into)
     }
+
+    /// Whether the sample is worth a request of its own to the device.
+    pub fn is_long(&self) -> bool {
+        total_len(&self.extents) >= LONG_SAMPLE_BYTES
+    }
+
+    /// As [`Self::run`] for each, all at once, by [`Disk::read_once`].
+    pub fn run_once<'a>(
+        disk: &dyn Disk,
+        reads: impl Iterator<Item = (&'a Self, u64, &'a mut [u8])>,
+    ) -> io::Result<()> {
+        let mut pieces = Vec::new();
+        for (read, offset, mut into) in reads {
+            data::check_range(&read.extents, offset, into.len())?;
+            for (at, range) in data::pieces(&read.extents, offset, into.len()) {
+                pieces.extend(into.split_off_mut(..range.len()).map(|piece| (at, piece)));
+            }
+        }
+        if pieces.is_empty() { Ok(()) } else { disk.read_once(pieces) }
+    }
 }
 
-/// From this size on, one read keeps a device busy enough.
-const LONG_SAMPLE_BYTES: u64 = 256 << 10;
+/// Shorter samples share many of their pages, so they are read through the page cache.
+const LONG_SAMPLE_BYTES: u64 = 32 << 10;
 
 /// Reads the labels of samples from their records, so that they can be passed on.
 #[derive(Debug)]
@@ -51,9 +71,14 @@ pub struct LabelTask {
 impl LabelTask {
     /// Sets the disk to work on all the records and short samples at once. Their reads would otherwise wait one by one.
     pub fn read_ahead(&self, disk: &dyn Disk) {
-        let short = || self.copies.iter().filter(|held| total_len(&held.extents) < LONG_SAMPLE_BYTES);
-        disk.read_ahead(File::Index, &mut short().map(|held| (held.slot.offset(), held.slot.len())));
-        disk.read_ahead(File::Data, &mut short().flat_map(|held| held.extents.iter().copied()));
+        let short = self.copies.iter().filter(|held| total_len(&held.extents) < LONG_SAMPLE_BYTES);
+        if self.copies.len() > 1 {
+            disk.read_ahead(
+                File::Index,
+                &mut self.copies.iter().map(|held| (held.slot.offset(), held.slot.len())),
+            );
+        }
+        disk.read_ahead(File::Data, &mut short.flat_map(|held| held.extents.iter().copied()));
     }
 
     /// Each label, with how to read its sample. Those that cannot be read are left out.

@@ -50,6 +50,12 @@ impl ServeTask {
         let payload_bytes: usize = to_read.iter().map(|(_, _, bytes, ..)| bytes).sum();
         let (mut buffer, mut listed, mut end) =
             (self.buffers.take(heads.len() + payload_bytes), Vec::new(), 0);
+        let mut rest = &mut buffer[..];
+        let places = to_read.iter().filter_map(|(head, offset, bytes, read, _)| {
+            Some((read, *offset, &mut rest.split_off_mut(..head.len() + bytes)?[head.len()..]))
+        });
+        // The long samples are in their places for as long as none before them is left out.
+        let has_long = ReadTask::run_once(disk, places.filter(|(read, ..)| read.is_long())).is_ok();
         let mut ahead = Bytes::new();
         for (number, &(ref head, offset, bytes, ref read, voucher)) in to_read.iter().enumerate() {
             if ahead.is_empty() && self.stripe == 0 {
@@ -59,7 +65,11 @@ impl ServeTask {
             let length = head.len() + bytes;
             let (into_head, into_payload) = buffer[end..end + length].split_at_mut(head.len());
             into_head.copy_from_slice(&heads[head.clone()]);
-            if ahead.try_copy_to_slice(into_payload).is_ok() || read.run(disk, offset, into_payload).is_ok() {
+            let is_in_place = has_long && read.is_long() && listed.len() == number;
+            if is_in_place
+                || ahead.try_copy_to_slice(into_payload).is_ok()
+                || read.run(disk, offset, into_payload).is_ok()
+            {
                 listed.push((length as u32, voucher));
                 end += length;
             }

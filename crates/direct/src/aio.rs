@@ -80,6 +80,20 @@ impl Context {
 
     /// # Safety
     ///
+    /// The memory must be left alone until [`Self::wait`] has returned this slot, or the context is dropped.
+    pub unsafe fn begin_read(
+        &mut self,
+        slot: usize,
+        file: &File,
+        into: &mut [u8],
+        offset: u64,
+    ) -> io::Result<()> {
+        // SAFETY: the caller keeps the memory.
+        unsafe { self.submit(slot, READ, file, into.as_mut_ptr(), into.len(), offset) }
+    }
+
+    /// # Safety
+    ///
     /// The bytes must stay as they are until [`Self::wait`] has returned this slot, or the context is dropped.
     pub unsafe fn begin_write(
         &mut self,
