@@ -15,8 +15,10 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 
 def cached_pages(file: int, pages: int) -> np.ndarray:
     """Whether each of the file's first pages is in the page cache."""
-    found, length = np.zeros(pages, np.uint8), min(os.fstat(file).st_size, pages * mmap.PAGESIZE)
-    with mmap.mmap(file, length, access=mmap.ACCESS_READ) as mapping:
+    found = np.zeros(pages, np.uint8)
+    # The whole file is mapped, since a length that was looked up before may be too long by now.
+    with mmap.mmap(file, 0, access=mmap.ACCESS_READ) as mapping:
+        length = min(len(mapping), pages * mmap.PAGESIZE)
         start = ctypes.c_void_p(np.frombuffer(mapping, np.uint8).ctypes.data)
         if LIBC.mincore(start, ctypes.c_size_t(length), ctypes.c_void_p(found.ctypes.data)):
             raise OSError(ctypes.get_errno(), "mincore failed")

@@ -73,6 +73,8 @@ pub(crate) struct Hints {
     hinted_to: AtomicUsize,
     /// Where the reader was when hinted pages were last found to have left the cache.
     lost_at: AtomicUsize,
+    /// Where the reader was when hints began.
+    began_at: AtomicUsize,
     /// The kind of [`Stretches`], and how often short ones have been halved.
     method: AtomicU8,
     halvings: AtomicU32,
@@ -90,6 +92,7 @@ impl Hints {
             runs_in: 0.into(),
             hinted_to: 0.into(),
             lost_at: NEVER.into(),
+            began_at: NEVER.into(),
             method: UNDECIDED.into(),
             halvings: 0.into(),
         })
@@ -169,7 +172,9 @@ impl Hints {
             };
             self.method.store(if bands.is_some_and(is_worthwhile) { BY_BANDS } else { BY_SHORT }, Relaxed);
         }
-        let short = || Stretches::short(self.len(), mean_bytes, memory_bytes, self.halvings.load(Relaxed));
+        let passed = position.saturating_sub(self.began_at.fetch_min(position, Relaxed));
+        let halvings = self.halvings.load(Relaxed).max(stretches::halvings_at_first(passed, mean_bytes));
+        let short = || Stretches::short(self.len(), mean_bytes, memory_bytes, halvings);
         Some(bands.filter(|_| self.method.load(Relaxed) == BY_BANDS).unwrap_or_else(short))
     }
 
