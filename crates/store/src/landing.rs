@@ -21,19 +21,25 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     data,
-    disk::{Disk, File, Stretch},
+    disk::{DEVICE_BLOCK_BYTES, Disk, File, Stretch},
     error::Rejected,
     holdings::Round,
     original_size::OriginalSize,
     space::{Extents, total_len},
     store::Store,
+    tasks::ZEROS,
     verified::Verified,
     writeback,
 };
 
 /// Clones share the room, across threads too.
 #[derive(Clone, Debug, Default)]
-pub struct Landing(Arc<Mutex<Ground>>);
+pub struct Landing {
+    ground: Arc<Mutex<Ground>>,
+    /// Held during a write with padding, since the next sample begins where that padding does. The file's own lock would
+    /// admit only one write at a time anyway.
+    turn: Arc<Mutex<()>>,
+}
 
 #[derive(Debug, Default)]
 struct Ground {
@@ -103,13 +109,17 @@ impl Landing {
     /// Blocks. Writes those of the samples that are expected and have room. After a failure none has landed. The
     /// list has an entry for each sample, or is empty.
     pub fn write(&self, disk: &dyn Disk, samples: &[&Verified]) -> Vec<Option<Landed>> {
-        let mut ground = self.ground();
-        if ground.expected.is_empty() {
+        if self.ground().expected.is_empty() {
             return Vec::new();
         }
+        let pads = !disk.is_memory() && std::env::var_os("X_NOPAD").is_none();
+        let turn = pads.then(|| self.turn.lock().unwrap_or_else(PoisonError::into_inner));
+        let mut ground = self.ground();
         let places = Vec::from_iter(samples.iter().map(|sample| ground.take(sample.label())));
+        let ends = places.iter().flatten().filter_map(|(_, extents)| extents.last()).map(|(at, len)| at + len);
+        let padding = Vec::from_iter(ends.filter(|_| pads).filter_map(|end| ground.take_padding(end)));
         drop(ground);
-        let mut pieces = Vec::new();
+        let mut pieces = Vec::from_iter(padding.iter().map(|&(_, (at, len))| (at, &ZEROS[..len as usize])));
         for (sample, (_, extents)) in
             samples.iter().zip(&places).filter_map(|(it, at)| Some((it, at.as_ref()?)))
         {
@@ -119,8 +129,12 @@ impl Landing {
         pieces.sort_unstable_by_key(|&(offset, _)| offset);
         let stretches = Stretch::of_sorted(&pieces);
         let is_written = disk.write_stretches(&stretches).is_ok();
+        padding.into_iter().for_each(|(departure, room)| self.ground().return_padding(departure, room));
+        drop(turn);
         for stretch in stretches.iter().filter(|it| it.end() - it.offset >= writeback::LEAST_BYTES) {
-            disk.start_writeback(File::Data, stretch.offset..stretch.end());
+            // The next sample will change the last page.
+            let last_page = (stretch.end() - 1) / DEVICE_BLOCK_BYTES * DEVICE_BLOCK_BYTES;
+            disk.start_writeback(File::Data, stretch.offset..last_page);
         }
         let landed = |(sample, place): (&&Verified, Option<(u64, Extents)>)| {
             let (label, ticket) = (sample.label().clone(), place?.0);
@@ -138,7 +152,7 @@ impl Landing {
     }
 
     fn ground(&self) -> MutexGuard<'_, Ground> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.ground.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -169,6 +183,27 @@ impl Ground {
         self.taken.insert(self.tickets, Taken { extents: extents.clone(), is_written: false });
         self.tickets += 1;
         Some((self.tickets - 1, extents))
+    }
+
+    /// The rest of the page in which a sample ends, if a stock goes on with all of that. A write that left it out would
+    /// first read the page from the disk, with the file locked. It leaves the stock, so that it cannot be recalled meanwhile.
+    fn take_padding(&mut self, end: u64) -> Option<(Departure, (u64, u64))> {
+        let len = Some(end.next_multiple_of(DEVICE_BLOCK_BYTES) - end).filter(|&len| len > 0)?;
+        self.stocks.iter_mut().find_map(|(&departure, stock)| {
+            let (_, front_len) = stock.room.pop_front_if(|front| front.0 == end && front.1 >= len)?;
+            if front_len > len {
+                stock.room.push_front((end + len, front_len - len));
+            }
+            stock.room_bytes -= len;
+            Some((departure, (end, len)))
+        })
+    }
+
+    fn return_padding(&mut self, departure: Departure, (offset, len): (u64, u64)) {
+        let Some(stock) = self.stocks.get_mut(&departure) else { return self.returned.push((offset, len)) };
+        let rest = stock.room.pop_front_if(|front| front.0 == offset + len);
+        stock.room.push_front((offset, len + rest.map_or(0, |it| it.1)));
+        stock.room_bytes += len;
     }
 }
 

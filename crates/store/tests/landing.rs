@@ -4,7 +4,7 @@ mod common;
 
 use common::{ids, open, put, sample};
 use reshuffle_plan::{Cohort, Departure, SampleId};
-use reshuffle_store::{BlockingStore, Landed, MemoryDisk, Round, Verified};
+use reshuffle_store::{BlockingStore, Disk, File, Landed, MemoryDisk, Round, Verified};
 
 const COHORT: Cohort =
     Cohort { departure: Departure { epochs: 1, ..Cohort::OF_ONE.departure }, bytes_to_come: 1 };
@@ -56,4 +56,28 @@ fn a_failed_sync_costs_what_had_landed() {
     assert!(store.sync().is_err());
     assert!(store.put_landed(doubtful.unwrap(), COHORT, Round::MIN).is_err());
     assert!(store.recall_all_room() && store.free_bytes() == 10_000);
+}
+
+#[test]
+fn the_last_page_is_filled_with_zeros_and_the_next_sample_still_begins_in_it() {
+    let disk = MemoryDisk::new();
+    disk.write_at(File::Data, 0, &[9; 10_000]).unwrap();
+    let mut store = open(&disk);
+    store.grow_to(10_000).unwrap();
+    store.landing().expect((0..3).map(|id| (SampleId(id).into(), COHORT, 2000)));
+    store.lend_room();
+    // The third sample's page reaches beyond the lent room.
+    for (id, zeros) in [(0, 1500..4096), (1, 3000..4096), (2, 4500..4500)] {
+        let (label, bytes) = sample(id, 1500);
+        let verified = Verified::check(label, bytes::Bytes::from(bytes)).unwrap();
+        let landed = store.landing().write(&disk, &[&verified]).pop().flatten().unwrap();
+        store.put_landed(landed, COHORT, Round::MIN).unwrap();
+        assert_eq!(store.extents_of(SampleId(id)).unwrap()[..], [(id * 1500, 1500)]);
+        let mut file = [0; 10_000];
+        disk.read_at(File::Data, 0, &mut file).unwrap();
+        assert!(file[zeros.clone()].iter().all(|&it| it == 0) && file[zeros.end..].iter().all(|&it| it == 9));
+    }
+    assert!(store.recall_all_room() && store.free_bytes() == 10_000 - 4500);
+    store.sync().unwrap();
+    assert!((0..3).all(|id| store.verify(SampleId(id))));
 }

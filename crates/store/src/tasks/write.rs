@@ -13,7 +13,7 @@ use crate::{
     space::Extents,
 };
 
-static ZEROS: [u8; DEVICE_BLOCK_BYTES as usize] = [0; _];
+pub(crate) static ZEROS: [u8; DEVICE_BLOCK_BYTES as usize] = [0; _];
 
 /// Writes a batch of samples and their records.
 #[derive(Debug, Default)]
