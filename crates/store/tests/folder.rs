@@ -186,3 +186,27 @@ fn direct_writes_change_just_their_own_bytes_and_cached_pages_follow() {
     disk.read_at(File::Data, 0, &mut found).unwrap();
     assert!(found == expected);
 }
+
+#[test]
+fn a_read_that_is_made_once_sees_unsynced_bytes_and_leaves_the_cache_as_it_was() {
+    const LEN: usize = 12 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, mut expected) = (FolderDisk::open(dir.path()).unwrap(), common::sample(0, LEN).1);
+    disk.write_at(File::Data, 0, &expected).unwrap();
+    disk.sync(File::Data).unwrap();
+    disk.drop_cached(File::Data);
+    // The first place is cached in its middle, and the second only at its start.
+    for (offset, len) in [(0, 1 << 17), (1 << 20, 4096)] {
+        expected[offset..][..len].fill(7);
+        disk.write_at(File::Data, offset as u64, &expected[offset..][..len]).unwrap();
+    }
+    let places = [(5, 100_000), ((1 << 20) + 9, 3_000_000), (LEN - 110_000, 110_000)];
+    let file = fs::File::open(disk.data_path()).unwrap();
+    let are_cached = || reshuffle_direct::are_cached(&file, &[3 << 20, LEN as u64 - 50_000]);
+    let (mut found, were_cached) = (places.map(|(_, len)| vec![0; len]), are_cached());
+    disk.read_once(places.iter().zip(&mut found).map(|(it, into)| (it.0 as u64, &mut into[..])).collect()).unwrap();
+    assert!(places.iter().zip(&found).all(|(&(offset, len), found)| *found == expected[offset..][..len]));
+    let has_direct_reads = reshuffle_direct::open(&disk.data_path(), false).unwrap().is_some();
+    assert!(are_cached() == were_cached || !has_direct_reads);
+    assert!(disk.read_once(vec![(LEN as u64 - 10, &mut [0; 50_000])]).is_err());
+}

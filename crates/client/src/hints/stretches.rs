@@ -123,6 +123,13 @@ mod tests {
     }
 
     #[test]
+    fn stretches_of_long_samples_grow_with_what_has_been_read() {
+        let length = |passed| Stretches::short(1 << 16, 1_000_000, 64 * GB, halvings_at_first(passed, 1_000_000)).length();
+        assert_eq!([0, 24, 60, 300].map(length), [2, 4, 8, 32]);
+        assert_eq!(halvings_at_first(0, 4000), 0);
+    }
+
+    #[test]
     fn a_band_is_worth_reading_whole_only_if_its_samples_lie_together() {
         let bands = Stretches::bands(1_600_000, 4000, 64 * GB).unwrap();
         let one_in = |step: u64| Vec::from_iter((0..1000).map(|it| (it * 7 % 1000 * 4000 * step, 4000)));
