@@ -44,7 +44,7 @@ pub(crate) fn read(
 /// Turns off the kernel's read-ahead, which would go on into samples that are not the next to be read. Where there can be no
 /// hints, it stays on.
 pub(crate) fn read_no_further(file: &File) {
-    if !IS_NOWAIT_REFUSED.load(Relaxed) && reshuffle_wire::trial!("X_RANDOM", 1) == 1 {
+    if !IS_NOWAIT_REFUSED.load(Relaxed) {
         _ = fadvise(file, 0, None, Advice::Random);
     }
 }

@@ -23,10 +23,10 @@ pub struct DiskThreads {
     waker: Arc<Waker>,
     lanes: Lanes,
     width: usize,
-    threads: Vec<Sender<Task>>,
-    idle: std::collections::VecDeque<usize>,
+    threads: usize,
     under_way: usize,
-    outcomes: (Sender<(usize, Done)>, Receiver<(usize, Done)>),
+    tasks: (Sender<Task>, Receiver<Task>),
+    outcomes: (Sender<Done>, Receiver<Done>),
 }
 
 impl DiskThreads {
@@ -39,23 +39,23 @@ impl DiskThreads {
             waker,
             lanes,
             width,
-            threads: Vec::new(),
-            idle: Default::default(),
+            threads: 0,
             under_way: 0,
+            tasks: unbounded(),
             outcomes: unbounded(),
         }
     }
 
-    fn start_thread(&mut self) -> usize {
+    fn start_thread(&mut self) {
         let (disk, waker, lanes) = (self.disk.disk.clone(), self.waker.clone(), self.lanes.clone());
-        let ((inbox, tasks), outcomes, number) = (unbounded::<Task>(), self.outcomes.0.clone(), self.threads.len());
+        let (tasks, outcomes) = (self.tasks.1.clone(), self.outcomes.0.clone());
         let started = thread::Builder::new().name("disk".into()).spawn(move || {
             for task in tasks {
                 // A worker that lost a task would look healthy and never finish; a dead one is restarted.
                 let done = catch_unwind(AssertUnwindSafe(|| {
                     task.run_and_send(&*disk, |link, pieces| lanes.send(link, pieces))
                 }));
-                if outcomes.send((number, done.unwrap_or_else(|_| std::process::abort()))).is_err()
+                if outcomes.send(done.unwrap_or_else(|_| std::process::abort())).is_err()
                     || waker.wake().is_err()
                 {
                     return;
@@ -63,11 +63,10 @@ impl DiskThreads {
             }
         });
         match started {
-            Ok(_) => self.threads.push(inbox),
+            Ok(_) => self.threads += 1,
             // Tasks never wait for each other, so fewer threads are only slower.
-            Err(error) => assert!(number > 0, "cannot start a thread: {error}"),
+            Err(error) => assert!(self.threads > 0, "cannot start a thread: {error}"),
         }
-        self.threads.len() - 1
     }
 }
 
@@ -75,9 +74,10 @@ impl DiskPool for DiskThreads {
     fn submit(&mut self, task: Task) {
         self.under_way += 1;
         assert!(self.under_way <= Task::MOST_AT_ONCE, "the worker has too many tasks under way");
-        let idle = if reshuffle_wire::trial!("X_LIFO", 0) == 1 { self.idle.pop_back() } else { self.idle.pop_front() };
-        let thread = idle.unwrap_or_else(|| self.start_thread());
-        self.threads[thread].send(task).expect("threads outlive the pool");
+        if self.under_way > self.threads {
+            self.start_thread();
+        }
+        self.tasks.0.send(task).expect("the pool keeps a receiver");
     }
 
     fn width(&self) -> usize {
@@ -89,9 +89,6 @@ impl DiskPool for DiskThreads {
     }
 
     fn finished(&mut self) -> Option<Done> {
-        let (thread, done) = self.outcomes.1.try_recv().ok()?;
-        self.idle.push_back(thread);
-        self.under_way -= 1;
-        Some(done)
+        self.outcomes.1.try_recv().ok().inspect(|_| self.under_way -= 1)
     }
 }

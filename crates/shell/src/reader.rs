@@ -203,13 +203,6 @@ impl Reader {
 }
 
 impl Loan {
-    fn awaits_more(&self) -> bool {
-        use rustix::event::{PollFd, PollFlags, Timespec, poll};
-        let patience = Timespec { tv_sec: 0, tv_nsec: 1000 * reshuffle_wire::trial!("X_STAY", 0) as i64 };
-        let socket = &mut [PollFd::from_borrowed_fd(self.stream.as_fd(), PollFlags::IN)];
-        self.prepare.is_some() && patience.tv_nsec > 0 && poll(socket, Some(&patience)) == Ok(1)
-    }
-
     /// Reads until the socket is empty or the loan is over, and reports in the form that [`Reader::take_in`] takes.
     pub fn read(mut self, buffers: &mut Buffers, mut report: impl FnMut(Vec<Message>, Option<Ended>)) {
         let mut bytes = 0;
@@ -221,7 +214,7 @@ impl Loan {
                 Vec::from_iter(messages.into_iter().map(|body| Message::new(body, self.prepare.as_ref())));
             bytes += LOAN_STEP_BYTES.max(bytes_of(&messages));
             let ahead_bytes = self.ahead_bytes.fetch_add(bytes_of(&messages), SeqCst) + bytes_of(&messages);
-            let goes_on = outcome.as_ref().is_ok_and(|&has_more| has_more || self.is_readable.load(SeqCst) || messages.is_empty() && self.awaits_more());
+            let goes_on = outcome.as_ref().is_ok_and(|&has_more| has_more || self.is_readable.load(SeqCst));
             if !goes_on || bytes >= LOAN_BYTES || ahead_bytes >= READ_AHEAD_BYTES {
                 return report(messages, Some(Ended { incoming: self.incoming, outcome }));
             }

@@ -34,9 +34,6 @@ impl Listener {
         security.permit(address)?;
         let listener = addresses::listen(address, BACKLOG)?;
         listener.set_nonblocking(true)?;
-        if reshuffle_wire::trial!("X_RENO", 0) == 1 {
-            SockRef::from(&listener).set_tcp_congestion(b"reno")?;
-        }
         let listener = TcpListener::from_std(listener);
         listener.local_addr().map(|address| (Self::Tcp(listener), address))
     }
@@ -82,9 +79,6 @@ pub fn connect(
 ) -> io::Result<Arc<dyn Stream>> {
     security.permit(address)?;
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-    if reshuffle_wire::trial!("X_RENO", 0) == 1 {
-        socket.set_tcp_congestion(b"reno")?;
-    }
     if let Some(mtu) = mtu {
         socket.set_tcp_mss((mtu - IP_TCP_HEADER_BYTES).into())?;
     }

@@ -112,7 +112,7 @@ impl Landing {
         if self.ground().expected.is_empty() {
             return Vec::new();
         }
-        let pads = !disk.is_memory() && std::env::var_os("X_NOPAD").is_none();
+        let pads = !disk.is_memory();
         let turn = pads.then(|| self.turn.lock().unwrap_or_else(PoisonError::into_inner));
         let mut ground = self.ground();
         let places = Vec::from_iter(samples.iter().map(|sample| ground.take(sample.label())));

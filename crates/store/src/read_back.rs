@@ -97,7 +97,7 @@ impl Window {
     /// Reads the blocks that the range touches, as far as one read goes.
     fn load(&mut self, disk: &dyn Disk, range: Range<u64>) -> io::Result<()> {
         let start = range.start / DEVICE_BLOCK_BYTES * DEVICE_BLOCK_BYTES;
-        let len = (range.end - start).next_multiple_of(DEVICE_BLOCK_BYTES).min(if disk.is_memory() && std::env::var_os("X_BACK").is_some() { READ_BYTES / 4 } else { READ_BYTES }) as usize;
+        let len = (range.end - start).next_multiple_of(DEVICE_BLOCK_BYTES).min(READ_BYTES) as usize;
         self.range = start..start;
         self.memory.resize(self.memory.len().max(len + DEVICE_BLOCK_BYTES as usize), 0);
         let padding = self.padding();

@@ -42,13 +42,3 @@ pub mod stored;
 pub mod version;
 pub mod voucher;
 pub mod xor;
-
-/// A setting of an experiment, from the environment.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -27,13 +27,13 @@ pub struct Pool {
 #[derive(Default)]
 struct Idle {
     /// The most recently used is last.
-    buffers: VecDeque<(usize, Vec<u8>)>,
+    buffers: VecDeque<Vec<u8>>,
     bytes: usize,
 }
 
 impl Idle {
     fn remove(&mut self, at: usize) -> Option<Vec<u8>> {
-        self.buffers.remove(at).map(|it| it.1).inspect(|buffer| self.bytes -= buffer.capacity())
+        self.buffers.remove(at).inspect(|buffer| self.bytes -= buffer.capacity())
     }
 }
 
@@ -55,12 +55,10 @@ impl Pool {
             return vec![0; bytes];
         }
         let mut idle = self.idle();
-        let (fits, here) = (|it: &(_, Vec<u8>)| (bytes..2 * bytes).contains(&it.1.capacity()), place());
-        let any = || idle.buffers.iter().position(fits).filter(|_| idle.bytes >= GROWS_WHILE_IDLE_BYTES * 2);
-        let fitting = idle.buffers.iter().rposition(|it| it.0 == here && fits(it)).or_else(any);
+        let fitting = idle.buffers.iter().rposition(|buffer| (bytes..2 * bytes).contains(&buffer.capacity()));
         let found = fitting.and_then(|at| idle.remove(at));
         if found.is_none() {
-            let kept_bytes = idle.bytes.saturating_sub(bytes).max(2 * GROWS_WHILE_IDLE_BYTES);
+            let kept_bytes = idle.bytes.saturating_sub(bytes).max(GROWS_WHILE_IDLE_BYTES);
             while idle.bytes > kept_bytes {
                 idle.remove(0);
             }
@@ -85,18 +83,6 @@ impl Pool {
 
     fn idle(&self) -> MutexGuard<'_, Idle> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-fn place() -> usize {
-    unsafe extern "C" {
-        safe fn sched_getcpu() -> i32;
-        safe fn pthread_self() -> usize;
-    }
-    match crate::trial!("X_POOL", 0) {
-        0 => 0,
-        1 => sched_getcpu() as usize,
-        _ => pthread_self(),
     }
 }
 
@@ -147,7 +133,7 @@ impl Drop for Buffer {
         let Some(pool) = &self.pool else { return };
         let mut idle = pool.idle();
         idle.bytes += self.buffer.capacity();
-        idle.buffers.push_back((place(), std::mem::take(&mut self.buffer)));
+        idle.buffers.push_back(std::mem::take(&mut self.buffer));
         while idle.buffers.len() > MAX_IDLE_BUFFERS || idle.bytes > pool.max_idle_bytes {
             idle.remove(0);
         }

@@ -169,7 +169,7 @@ impl PeerServer {
         if let Some(caller) = self.callers.get_mut(&served.caller) {
             self.pacer.correct(now, caller.reading_bytes.take().unwrap_or(0), served.message_bytes);
             caller.active_at = now;
-            for [head, blocks] in served.unsent {
+            if let Some([head, blocks]) = served.unsent {
                 out.send_parts(served.caller, head, [blocks]);
             }
             if now < self.pacer.free_at() + LONGEST_GAP && now >= self.pacer_busy_since + AT_ITS_CAP_AFTER {
@@ -228,7 +228,7 @@ impl PeerServer {
         vouchers: &mut Vouchers,
         pool: &mut dyn DiskPool,
     ) -> Option<Time> {
-        while self.reads < MOST_SERVES.min(reshuffle_wire::trial!("X_SERVES", 4)) {
+        while self.reads < MOST_SERVES {
             let waiting = self
                 .callers
                 .iter_mut()
@@ -237,20 +237,16 @@ impl PeerServer {
             if now < self.pacer.free_at() {
                 return Some(self.pacer.free_at());
             }
-            // With no cap, one task takes all that the caller has asked for, so its thread need not wait for the loop in between.
-            let count = if self.pacer.bits_per_second.is_some() || reshuffle_wire::trial!("X_BATCH", 0) == 0 { 1 } else { caller.requests.len() };
-            let mut bytes = 0;
-            let tasks = Vec::from_iter(caller.requests.drain(..count).map(|(mut samples, stripe)| {
-                bytes += keep_within_a_request(&mut samples, cache);
-                let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
-                ServeTask { caller: link, labels, vouchers: vouchers.of(&samples), stripe, buffers }
-            }));
+            let (mut samples, stripe) = caller.requests.pop_front()?;
+            let bytes = keep_within_a_request(&mut samples, cache);
             (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
             if now >= self.pacer.free_at() + LONGEST_GAP {
                 self.pacer_busy_since = now;
             }
             self.pacer.charge(now, bytes);
-            pool.submit(Task::Serve(tasks));
+            let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
+            let vouchers = vouchers.of(&samples);
+            pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
         }
         None
     }

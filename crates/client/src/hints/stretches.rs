@@ -10,6 +10,9 @@ const SHORT_SAMPLE_BYTES: u64 = 8 << 10;
 /// The pages of a stretch that is not a band. Hints cover the reader's stretch and the next.
 const STRETCH_BYTES: u64 = 32 << 20;
 const MOST_HALVINGS: u32 = 4;
+/// A stretch of such samples is about one in so many of those that the reader has passed.
+const LONG_SAMPLE_BYTES: u64 = 32 << 10;
+const PASSED_DIVISOR: u64 = 8;
 /// A stretch may fill one in so many of the memory that is available.
 const MEMORY_DIVISOR: u64 = 16;
 const PAGE_BYTES: u64 = 4096;
@@ -34,7 +37,7 @@ impl Stretches {
         let most_bytes = memory_bytes / MEMORY_DIVISOR;
         let band_bytes = (mean_bytes + PAGE_BYTES).saturating_mul(positions.div_ceil(BANDS) as u64);
         let longest_bytes = if mean_bytes <= SHORT_SAMPLE_BYTES { band_bytes } else { u64::MAX };
-        let stretch_bytes = STRETCH_BYTES.min(most_bytes).min(longest_bytes) >> halvings.min(reshuffle_wire::trial!("X_HALVE", MOST_HALVINGS as usize) as u32);
+        let stretch_bytes = STRETCH_BYTES.min(most_bytes).min(longest_bytes) >> halvings.min(MOST_HALVINGS);
         Self { positions, count: count(positions, mean_bytes + PAGE_BYTES, stretch_bytes), most_bytes }
     }
 
@@ -69,8 +72,8 @@ impl Stretches {
 /// Stretches of long samples start short, and grow with the samples that the reader has `passed`. So a cache that is
 /// smaller than it seems costs only a part of what has been read, and a reader's first samples do not queue behind later ones.
 pub(super) fn halvings_at_first(passed: usize, mean_bytes: u64) -> u32 {
-    let earned_bytes = mean_bytes.saturating_mul(passed as u64) / reshuffle_wire::trial!("X_EARN", 8) as u64;
-    if mean_bytes <= SHORT_SAMPLE_BYTES { 0 } else { (STRETCH_BYTES / earned_bytes.max(1)).max(1).ilog2() }
+    let earned_bytes = mean_bytes.saturating_mul(passed as u64) / PASSED_DIVISOR;
+    if mean_bytes < LONG_SAMPLE_BYTES { 0 } else { (STRETCH_BYTES / earned_bytes.max(1)).max(1).ilog2() }
 }
 
 fn count(positions: usize, bytes_each: u64, stretch_bytes: u64) -> usize {

@@ -22,24 +22,13 @@ pub struct ServeTask {
 pub struct Served {
     pub caller: LinkId,
     pub message_bytes: u64,
-    /// The head and the tail of each [`FromPeer::Blocks`], unless the task's thread has sent them.
-    pub unsent: Vec<[Bytes; 2]>,
+    /// The head and the tail of a [`FromPeer::Blocks`], unless the task's thread has sent them.
+    pub unsent: Option<[Bytes; 2]>,
 }
 
 impl ServeTask {
-    /// Answers one caller's requests in order. Each answer is offered to `send` while it is in the core's cache.
-    pub fn run_all(tasks: Vec<Self>, disk: &dyn Disk, mut send: impl FnMut(LinkId, [Bytes; 2]) -> Option<[Bytes; 2]>) -> Served {
-        let mut served = Served { caller: tasks[0].caller, message_bytes: 0, unsent: Vec::new() };
-        for task in tasks {
-            let message = task.run(disk);
-            served.message_bytes += (message[0].len() + message[1].len()) as u64;
-            served.unsent.extend(send(served.caller, message));
-        }
-        served
-    }
-
     /// Leaves out what cannot be read. The caller then turns to a sender.
-    fn run(self, disk: &dyn Disk) -> [Bytes; 2] {
+    pub fn run(self, disk: &dyn Disk) -> Served {
         let (mut heads, mut to_read) = (Vec::new(), Vec::new());
         let vouchers = FxHashMap::from_iter(self.vouchers);
         self.labels.read_ahead(disk);
@@ -86,7 +75,11 @@ impl ServeTask {
             }
         }
         let head = Bytes::from(message::encode_head(&FromPeer::Blocks(listed), end));
-        [head, self.buffers.share(buffer).slice(..end)]
+        Served {
+            caller: self.caller,
+            message_bytes: (head.len() + end) as u64,
+            unsent: Some([head, self.buffers.share(buffer).slice(..end)]),
+        }
     }
 }
 

@@ -418,7 +418,7 @@ impl Exchange {
     fn new(now: Time, job: JobId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
         let mut waiting = VecDeque::from_iter(plan.sources.iter().map(|source| Owner::new(source, cache)));
         // One thread at each end bounds a connection, so where owners are few, each is visited on several.
-        while waiting.len() < reshuffle_wire::trial!("X_LANES", 4)
+        while waiting.len() < OWNERS_AT_ONCE
             && let Some(half) =
                 waiting.iter_mut().max_by_key(|it| it.parts.len()).and_then(|it| it.split_off_half(cache))
         {
@@ -564,7 +564,7 @@ impl Exchange {
         for _ in 0..MAX_OPEN_REQUESTS {
             for visit in visits.iter_mut().filter(|visit| visit.can_ask() && !visit.is_left_to_senders(now)) {
                 let is_full = cache.pipeline.is_full() || self.quarantine.is_full();
-                if open_bytes >= WINDOW_BYTES / 4 * reshuffle_wire::trial!("X_LANES", 4) as u64 || now < pacer.free_at() || is_full {
+                if open_bytes >= WINDOW_BYTES || now < pacer.free_at() || is_full {
                     return;
                 }
                 if let Some(request) = visit.ask(most_bytes, reserved_bytes, cache, out) {
@@ -594,7 +594,7 @@ impl Exchange {
                 owner.is_holder == are_holders && !owner.parts.is_empty() && owner.lag < PASSED_OVER_AFTER
             };
             while self.visits.len() < MOST_VISITS
-                && self.visits.values().filter(has_turn).count() < reshuffle_wire::trial!("X_LANES", 4)
+                && self.visits.values().filter(has_turn).count() < OWNERS_AT_ONCE
                 && let Some(next) = self.next_in_line(now, are_holders)
             {
                 if lacks_room(&self.waiting[next], cache, reserved_bytes) {
