@@ -116,7 +116,8 @@ impl Landing {
         let turn = pads.then(|| self.turn.lock().unwrap_or_else(PoisonError::into_inner));
         let mut ground = self.ground();
         let places = Vec::from_iter(samples.iter().map(|sample| ground.take(sample.label())));
-        let ends = places.iter().flatten().filter_map(|(_, extents)| extents.last()).map(|(at, len)| at + len);
+        let ends =
+            places.iter().flatten().filter_map(|(_, extents)| extents.last()).map(|(at, len)| at + len);
         let padding = Vec::from_iter(ends.filter(|_| pads).filter_map(|end| ground.take_padding(end)));
         drop(ground);
         let mut pieces = Vec::from_iter(padding.iter().map(|&(_, (at, len))| (at, &ZEROS[..len as usize])));

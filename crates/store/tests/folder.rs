@@ -204,7 +204,8 @@ fn a_read_that_is_made_once_sees_unsynced_bytes_and_leaves_the_cache_as_it_was()
     let file = fs::File::open(disk.data_path()).unwrap();
     let are_cached = || reshuffle_direct::are_cached(&file, &[3 << 20, LEN as u64 - 50_000]);
     let (mut found, were_cached) = (places.map(|(_, len)| vec![0; len]), are_cached());
-    disk.read_once(places.iter().zip(&mut found).map(|(it, into)| (it.0 as u64, &mut into[..])).collect()).unwrap();
+    disk.read_once(places.iter().zip(&mut found).map(|(it, into)| (it.0 as u64, &mut into[..])).collect())
+        .unwrap();
     assert!(places.iter().zip(&found).all(|(&(offset, len), found)| *found == expected[offset..][..len]));
     let has_direct_reads = reshuffle_direct::open(&disk.data_path(), false).unwrap().is_some();
     assert!(are_cached() == were_cached || !has_direct_reads);

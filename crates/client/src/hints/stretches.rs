@@ -127,7 +127,9 @@ mod tests {
 
     #[test]
     fn stretches_of_long_samples_grow_with_what_has_been_read() {
-        let length = |passed| Stretches::short(1 << 16, 1_000_000, 64 * GB, halvings_at_first(passed, 1_000_000)).length();
+        let length = |passed| {
+            Stretches::short(1 << 16, 1_000_000, 64 * GB, halvings_at_first(passed, 1_000_000)).length()
+        };
         assert_eq!([0, 24, 60, 300].map(length), [2, 4, 8, 32]);
         assert_eq!(halvings_at_first(0, 4000), 0);
     }

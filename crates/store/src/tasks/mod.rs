@@ -4,7 +4,11 @@ mod read;
 mod resize;
 mod write;
 
-pub(crate) use self::{read::Finding, resize::Move, write::{Chunk, ZEROS}};
+pub(crate) use self::{
+    read::Finding,
+    resize::Move,
+    write::{Chunk, ZEROS},
+};
 pub use self::{
     read::{CheckTask, Checked, DescribeTask, Described, LabelTask, ReadTask, Source},
     resize::{GrowTask, Grown, ShrinkTask, Shrunk},
