@@ -36,7 +36,10 @@ from cluster.processes import output_of
 
 BATCH_BYTES = 256 << 10
 SECTOR_BYTES = 512
-COLUMNS = "size, B | epoch, MB/s | CPU, s/GB | a trainer, MB/s | dirtied | written | read | reads/MB | for trainers | for workers"
+COLUMNS = (
+    "size, B | epoch, MB/s | CPU, s/GB | a trainer, MB/s | dirtied | written | read | reads/MB"
+    " | read for trainers | read for workers"
+)
 
 
 def train(socket: str, batch: int, pipe: Connection) -> None:
@@ -81,7 +84,9 @@ def counters(pids: list[int], folder: Path) -> np.ndarray:
     stat = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     io = list(map(int, stat.read_text().split())) if stat.exists() else [0] * 7
     written, read = io[6] * SECTOR_BYTES, io[2] * SECTOR_BYTES
-    return np.array([time.monotonic(), cpu_s, dirtied, written, read, io[0], for_trainers, own[: len(pids) // 2, 0].sum()])
+    return np.array(
+        [time.monotonic(), cpu_s, dirtied, written, read, io[0], for_trainers, own[: len(pids) // 2, 0].sum()]
+    )
 
 
 def await_next_slice(cluster: Cluster, keys: Path) -> None:
@@ -118,7 +123,9 @@ def measure(size: int, folder: Path, options: argparse.Namespace) -> str:
         for epoch in range(first, first + options.epochs):
             trained += sum(count for count, _ in tell(pipes, None))
             tell(pipes, epoch + 1)
-        seconds, cpu_s, dirtied, written, read, reads, for_trainers, for_workers = (counters(pids, folder) - before) / trained
+        seconds, cpu_s, dirtied, written, read, reads, for_trainers, for_workers = (
+            counters(pids, folder) - before
+        ) / trained
         await_next_slice(cluster, keys)
         alone = [tell([pipe], None)[0] for pipe in pipes[: options.lone_trainers]]
     rate = statistics.median(count / seconds for count, seconds in alone)
