@@ -7,8 +7,9 @@ use std::{
     fs::File,
     io, mem,
     os::unix::fs::FileExt,
+    path::PathBuf,
     process,
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Mutex, OnceLock, Weak},
     thread,
     time::{Duration, Instant},
 };
@@ -35,6 +36,9 @@ pub(crate) struct OpenFiles(Arc<CachedFiles>);
 #[derive(Debug)]
 pub(crate) struct Files {
     pub data: File,
+    /// The data file again, past the page cache. It is opened when it is first wanted.
+    direct: OnceLock<Option<File>>,
+    data_path: PathBuf,
     lease: File,
     opened: Instant,
 }
@@ -101,7 +105,13 @@ impl Files {
     pub fn open(header: &SliceHeader) -> io::Result<Arc<Self>> {
         let (data, lease) = (File::open(&header.data_file)?, File::open(&header.lease_file)?);
         page_cache::read_no_further(&data);
-        Ok(Arc::new(Self { data, lease, opened: Instant::now() }))
+        let (direct, data_path) = (OnceLock::new(), header.data_file.clone());
+        Ok(Arc::new(Self { data, direct, data_path, lease, opened: Instant::now() }))
+    }
+
+    /// Absent if the file system has no direct reads.
+    pub fn direct(&self) -> Option<&File> {
+        self.direct.get_or_init(|| reshuffle_direct::open(&self.data_path, false).ok()?).as_ref()
     }
 
     /// Whether the lease file allows reading this slice.
@@ -122,7 +132,9 @@ mod tests {
     #[test]
     fn one_thread_closes_the_files_of_many_slices() {
         let open = || tempfile::tempfile().unwrap();
-        let files = Arc::new(Files { data: open(), lease: open(), opened: Instant::now() });
+        let (direct, data_path) = Default::default();
+        let files =
+            Arc::new(Files { data: open(), direct, data_path, lease: open(), opened: Instant::now() });
         let slices: Vec<_> = (0..300).map(|_| Arc::new(Mutex::new(Some(files.clone())))).collect();
         for cached in &slices {
             while !Closer::schedule(cached) {}

@@ -4,6 +4,7 @@
 //! survive. A [`Worker`] or a [`Slice`] works the same in a forked child, from many threads at once, and
 //! after its worker has restarted. Only [`ReadThreads`] belongs to the process that made it.
 
+mod cold;
 mod edition;
 mod error;
 mod exchange;

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use reshuffle_direct::Reader;
 use reshuffle_list::ListEntry;
 use reshuffle_plan::{
     Epoch, JobId, Membership,
@@ -20,10 +21,11 @@ use reshuffle_wire::local::{
 };
 
 use crate::{
+    cold::{Coldness, LONG_SAMPLE_BYTES},
     edition::Edition,
     error::ClientError,
     exchange::Exchange,
-    files::OpenFiles,
+    files::{Files, OpenFiles},
     fork::between_forks,
     hints::Hints,
     lists::Lists,
@@ -232,7 +234,7 @@ impl Slice {
         samples: &[ReadySample],
         buffers: Vec<&mut [MaybeUninit<u8>]>,
     ) -> Vec<Option<Vec<u8>>> {
-        let originals = self.read_early(samples, buffers);
+        let originals = self.read_early(samples, buffers, None);
         self.count_reads(samples[..originals.len()].last().map(ReadySample::position), originals.len());
         originals
     }
@@ -248,18 +250,32 @@ impl Slice {
         }
     }
 
-    /// As [`Self::read_ready`], for samples that count as read only once they are handed over.
+    /// As [`Self::read_ready`], for samples that count as read only once they are handed over. With a `device`, long samples
+    /// that the cache lacks are read from that.
     pub(crate) fn read_early(
         &self,
         samples: &[ReadySample],
-        buffers: Vec<&mut [MaybeUninit<u8>]>,
+        mut buffers: Vec<&mut [MaybeUninit<u8>]>,
+        device: Option<(&Coldness, &mut Option<Reader>)>,
     ) -> Vec<Option<Vec<u8>>> {
         let mut stored = Vec::with_capacity(samples.len());
-        self.with_leased_data(|data| {
-            let reads = samples.iter().zip(buffers);
-            stored.extend(
-                reads.map_while(|(it, buffer)| self.read_at(it.position(), data, it.extents(), buffer).ok()),
-            );
+        self.with_leased_files(|files| {
+            // A wait starts the hints only once reading from the device has had its chance.
+            let (are_filled, warm) = match device {
+                Some((coldness, reader)) if coldness.is_cold() => {
+                    (coldness.read(reader, files, samples, &mut buffers), None)
+                }
+                device => (Vec::new(), device.map(|(coldness, _)| coldness)),
+            };
+            let reads = samples.iter().zip(buffers).enumerate();
+            stored.extend(reads.map_while(|(number, (it, buffer))| match warm {
+                // SAFETY: the device has filled all of it.
+                _ if are_filled.get(number) == Some(&true) => Some(unsafe { buffer.assume_init_ref() }),
+                Some(coldness) if it.size() >= LONG_SAMPLE_BYTES => {
+                    read_extents(&files.data, it.extents(), buffer, Some(&|| coldness.note_miss())).ok()
+                }
+                _ => self.read_at(it.position(), &files.data, it.extents(), buffer).ok(),
+            }));
         });
         let hashed = samples.iter().zip(hash_each(&stored)).zip(stored);
         Vec::from_iter(hashed.map_while(|((sample, found), stored)| {
@@ -271,7 +287,7 @@ impl Slice {
     /// As [`Slice::ready`], but none if the lease has ended. Samples that were read some time ago are handed over only
     /// if they are still ready, since they may have been dropped meanwhile.
     pub fn still_ready(&self, positions: &[usize]) -> Vec<ReadySample<'_>> {
-        self.with_leased_data(|_| self.ready(positions, usize::MAX)).unwrap_or_default()
+        self.with_leased_files(|_| self.ready(positions, usize::MAX)).unwrap_or_default()
     }
 
     /// Fills the buffer with a sample's stored bytes, unverified. Reads that wait for the disk start the hints.
@@ -290,10 +306,10 @@ impl Slice {
     }
 
     /// Absent unless the lease file allows reading this slice.
-    fn with_leased_data<T>(&self, read: impl FnOnce(&File) -> T) -> Option<T> {
+    fn with_leased_files<T>(&self, read: impl FnOnce(&Files) -> T) -> Option<T> {
         between_forks(|| {
             let files = self.files.recent(&self.header).ok()?;
-            files.allow(&self.header).then(|| read(&files.data))
+            files.allow(&self.header).then(|| read(&files))
         })
     }
 
@@ -322,8 +338,9 @@ impl Slice {
         on_wait: OnWait,
     ) -> Result<(), ClientError> {
         let entry = self.entry(position, on_wait)?;
-        let read = |data: &File| verify(self.read_at(position, data, &entry.extents, buffer)?, entry.hash);
-        if entry.is_readable && matches!(self.with_leased_data(read), Some(Ok(()))) {
+        let read =
+            |files: &Files| verify(self.read_at(position, &files.data, &entry.extents, buffer)?, entry.hash);
+        if entry.is_readable && matches!(self.with_leased_files(read), Some(Ok(()))) {
             return Ok(());
         }
         // The lease file of a restarting worker may lag, so only the worker itself can refuse us.

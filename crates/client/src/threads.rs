@@ -6,12 +6,22 @@
 use std::{collections::VecDeque, mem::MaybeUninit, sync::Arc, thread};
 
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
+use reshuffle_direct::Reader;
 
-use crate::{fork::between_forks, ready::ReadySample, slice::Slice};
+use crate::{
+    cold::{Coldness, LONG_SAMPLE_BYTES},
+    fork::between_forks,
+    ready::ReadySample,
+    slice::Slice,
+};
 
 /// A run is one thread's task. It is long enough to hide the cost of waking the thread, and is hashed while it is
 /// still in the processor's cache.
 const RUN_BYTES: usize = 512 << 10;
+/// A thread that reads from the device waits for it, so one run must keep that busy. With fewer threads it would
+/// stand idle while they hash, and hints do better.
+const COLD_RUN_BYTES: usize = 1920 << 10;
+const LEAST_THREADS_FOR_THE_DEVICE: usize = 3;
 const RUN_SAMPLES: usize = 256;
 const RUNS_FOR_EACH_THREAD: usize = 3;
 /// No further run begins once so much has been read ahead.
@@ -29,6 +39,7 @@ pub type Taken<'a, B> = (ReadySample<'a>, B, Option<Vec<u8>>);
 pub struct ReadThreads<B> {
     slice: Arc<Slice>,
     threads: usize,
+    coldness: Arc<Coldness>,
     tasks: (Sender<Task<B>>, Receiver<Task<B>>),
     /// The expected positions, of which the first `begun` are in `runs`.
     expected: VecDeque<usize>,
@@ -58,14 +69,20 @@ struct Run<B> {
 impl<B: Buffer> ReadThreads<B> {
     /// If the system refuses a thread, the caller does its work.
     pub fn new(slice: Arc<Slice>, threads: usize) -> Self {
-        let tasks = unbounded::<Task<B>>();
+        let (tasks, coldness) = (unbounded::<Task<B>>(), Arc::<Coldness>::default());
         for _ in 0..threads {
             let (slice, tasks) = (slice.clone(), tasks.1.clone());
-            let work = move || tasks.iter().for_each(|task| task.run(&slice));
+            let coldness = (threads >= LEAST_THREADS_FOR_THE_DEVICE).then(|| coldness.clone());
+            let work = move || {
+                let mut reader = None;
+                tasks
+                    .iter()
+                    .for_each(|task| task.run(&slice, coldness.as_deref().map(|it| (it, &mut reader))));
+            };
             _ = thread::Builder::new().name("reshuffle-read".into()).spawn(work);
         }
         let (expected, runs) = Default::default();
-        Self { slice, threads, tasks, expected, runs, begun: 0, begun_bytes: 0, samples_ahead: 0 }
+        Self { slice, threads, coldness, tasks, expected, runs, begun: 0, begun_bytes: 0, samples_ahead: 0 }
     }
 
     /// Says that these positions follow those that are expected already, and how many samples to keep ready.
@@ -86,8 +103,10 @@ impl<B: Buffer> ReadThreads<B> {
         while self.has_room() {
             let coming = self.expected.range(self.begun..).copied();
             let Some((_, size)) = coming.clone().next().and_then(|it| self.slice.peek(it)) else { break };
-            let mut positions = Vec::from_iter(coming.take((RUN_BYTES / size.max(1) + 1).min(RUN_SAMPLES)));
-            let ready = self.slice.ready(&positions, RUN_BYTES);
+            let is_cold = size >= LONG_SAMPLE_BYTES && self.coldness.is_cold();
+            let run_bytes = if is_cold { COLD_RUN_BYTES } else { RUN_BYTES };
+            let mut positions = Vec::from_iter(coming.take((run_bytes / size.max(1) + 1).min(RUN_SAMPLES)));
+            let ready = self.slice.ready(&positions, run_bytes);
             if ready.is_empty() {
                 break;
             }
@@ -123,11 +142,12 @@ impl<B: Buffer> ReadThreads<B> {
             return Vec::new();
         };
         if let Some(answer) = run.answer.take() {
-            // The caller reads too, in place of waiting.
+            // The caller reads too, in place of waiting, unless it would only wait for the disk.
             while answer.is_empty()
+                && !self.coldness.is_cold()
                 && let Ok(task) = self.tasks.1.try_recv()
             {
-                task.run(slice);
+                task.run(slice, None);
             }
             run.filled = answer.recv().unwrap_or_default();
         }
@@ -176,9 +196,9 @@ impl<B> Drop for ReadThreads<B> {
 }
 
 impl<B: Buffer> Task<B> {
-    fn run(mut self, slice: &Slice) {
+    fn run(mut self, slice: &Slice, device: Option<(&Coldness, &mut Option<Reader>)>) {
         let ready = slice.ready(&self.positions, usize::MAX);
-        let originals = slice.read_early(&ready, self.buffers.iter_mut().map(B::bytes).collect());
+        let originals = slice.read_early(&ready, self.buffers.iter_mut().map(B::bytes).collect(), device);
         // Freeing a buffer may take a lock of its owner's, which a fork must not inherit held.
         between_forks(move || {
             let Self { positions, buffers, answer } = self;
