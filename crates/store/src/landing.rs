@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     data,
-    disk::{DEVICE_BLOCK_BYTES, Disk, File, Stretch},
+    disk::{DEVICE_BLOCK_BYTES, Disk, File, Stretch, whole_pages},
     error::Rejected,
     holdings::Round,
     original_size::OriginalSize,
@@ -128,10 +128,13 @@ impl Landing {
             pieces.extend(data::pieces(extents, 0, bytes.len()).map(|(at, range)| (at, &bytes[range])));
         }
         pieces.sort_unstable_by_key(|&(offset, _)| offset);
-        let stretches = Stretch::of_sorted(&pieces);
-        let is_written = disk.write_stretches(&stretches).is_ok();
+        let mut stretches = Stretch::of_sorted(&pieces);
+        let direct = if disk.writes_directly() { split_off_whole_pages(&mut stretches, &padding) } else { Vec::new() };
+        let is_cached = disk.write_stretches(&stretches).is_ok();
         padding.into_iter().for_each(|(departure, room)| self.ground().return_padding(departure, room));
+        // No other sample has a byte in these pages, so lanes wait for the device side by side.
         drop(turn);
+        let is_written = is_cached && (direct.is_empty() || disk.write_stretches(&direct).is_ok());
         for stretch in stretches.iter().filter(|it| it.end() - it.offset >= writeback::LEAST_BYTES) {
             // The next sample will change the last page.
             let last_page = (stretch.end() - 1) / DEVICE_BLOCK_BYTES * DEVICE_BLOCK_BYTES;
@@ -155,6 +158,22 @@ impl Landing {
     fn ground(&self) -> MutexGuard<'_, Ground> {
         self.ground.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Leaves of the stretches what is not worth a direct write, and the pages that they share with other samples, or will.
+fn split_off_whole_pages<'a>(stretches: &mut Vec<Stretch<'a>>, padding: &[(Departure, (u64, u64))]) -> Vec<Stretch<'a>> {
+    let mut whole = Vec::new();
+    for stretch in mem::take(stretches) {
+        let padded_from = padding.iter().map(|&(_, room)| room).find(|(at, len)| at + len == stretch.end());
+        let Some(pages) = whole_pages(&stretch.part(stretch.offset..padded_from.map_or(stretch.end(), |it| it.0))) else {
+            stretches.push(stretch);
+            continue;
+        };
+        let edges = [stretch.offset..pages.start, pages.end..stretch.end()];
+        stretches.extend(edges.into_iter().filter(|it| !it.is_empty()).map(|edge| stretch.part(edge)));
+        whole.push(stretch.part(pages));
+    }
+    whole
 }
 
 impl Ground {
@@ -186,15 +205,14 @@ impl Ground {
         Some((self.tickets - 1, extents))
     }
 
-    /// The rest of the page in which a sample ends, if a stock goes on with all of that. A write that left it out would
+    /// The rest of the page in which a sample ends, if a stock goes on beyond that, so that the padding ends its stretch.
+    /// A write that left it out would
     /// first read the page from the disk, with the file locked. It leaves the stock, so that it cannot be recalled meanwhile.
     fn take_padding(&mut self, end: u64) -> Option<(Departure, (u64, u64))> {
         let len = Some(end.next_multiple_of(DEVICE_BLOCK_BYTES) - end).filter(|&len| len > 0)?;
         self.stocks.iter_mut().find_map(|(&departure, stock)| {
-            let (_, front_len) = stock.room.pop_front_if(|front| front.0 == end && front.1 >= len)?;
-            if front_len > len {
-                stock.room.push_front((end + len, front_len - len));
-            }
+            let (_, front_len) = stock.room.pop_front_if(|front| front.0 == end && front.1 > len)?;
+            stock.room.push_front((end + len, front_len - len));
             stock.room_bytes -= len;
             Some((departure, (end, len)))
         })

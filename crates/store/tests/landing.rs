@@ -2,9 +2,11 @@
 
 mod common;
 
+use std::thread;
+
 use common::{ids, open, put, sample};
 use reshuffle_plan::{Cohort, Departure, SampleId};
-use reshuffle_store::{BlockingStore, Disk, File, Landed, MemoryDisk, Round, Verified};
+use reshuffle_store::{BlockingStore, Disk, File, FolderDisk, Landed, Landing, MemoryDisk, Round, Verified};
 
 const COHORT: Cohort =
     Cohort { departure: Departure { epochs: 1, ..Cohort::OF_ONE.departure }, bytes_to_come: 1 };
@@ -80,4 +82,40 @@ fn the_last_page_is_filled_with_zeros_and_the_next_sample_still_begins_in_it() {
     assert!(store.recall_all_room() && store.free_bytes() == 10_000 - 4500);
     store.sync().unwrap();
     assert!((0..3).all(|id| store.verify(SampleId(id))));
+}
+
+#[test]
+fn lanes_that_write_side_by_side_keep_the_pages_that_they_share() {
+    const SAMPLES: u64 = 200;
+    let size_of = |id: u64| 3000 + (id * id * 7919 % 200_000) as usize;
+    for direct_from in [0, u64::MAX] {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = FolderDisk::open(dir.path()).unwrap().writing_directly_from(direct_from);
+        // The store only lends and records the room, so its own disk can be another.
+        let mut store = BlockingStore::open(Box::new(MemoryDisk::new()), common::JOB, "w0", 1).unwrap();
+        store.grow_to(SAMPLES * 203_000).unwrap();
+        disk.set_len(File::Data, SAMPLES * 203_000).unwrap();
+        store.landing().expect((0..SAMPLES).map(|id| (SampleId(id).into(), COHORT, 203_000)));
+        store.lend_room();
+        let (landing, land) = (store.landing().clone(), |landing: &Landing, id| {
+            let (label, bytes) = sample(id, size_of(id));
+            let verified = Verified::check(label, bytes::Bytes::from(bytes)).unwrap();
+            landing.write(&disk, &[&verified]).pop().flatten().unwrap()
+        });
+        let landed = thread::scope(|scope| {
+            let (landing, land) = (&landing, &land);
+            let lane = |first| scope.spawn(move || Vec::from_iter((first..SAMPLES).step_by(4).map(|id| land(landing, id))));
+            [0, 1, 2, 3].map(lane).map(|it| it.join().unwrap())
+        });
+        landed.into_iter().flatten().for_each(|it| store.put_landed(it, COHORT, Round::MIN).unwrap());
+        for _ in ["as cached", "as the device has it"] {
+            for id in 0..SAMPLES {
+                let (extents, mut found) = (store.extents_of(SampleId(id)).unwrap(), vec![0; size_of(id)]);
+                disk.read_at(File::Data, extents[0].0, &mut found).unwrap();
+                assert!(extents.len() == 1 && found == sample(id, size_of(id)).1, "sample {id}");
+            }
+            disk.sync(File::Data).unwrap();
+            disk.drop_cached(File::Data);
+        }
+    }
 }

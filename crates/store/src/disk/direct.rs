@@ -3,7 +3,7 @@
 //! Where a store is far larger than memory, the cache drops what was written before anybody reads it. It then only costs
 //! CPU, and pushes out what trainers have read ahead. See `journal/direct-writes.md`.
 
-use std::{fs::File, io, ops::Range};
+use std::{fs::File, io, ops::Range, sync::{Mutex, MutexGuard, PoisonError, atomic::{AtomicBool, Ordering::Relaxed}}};
 
 use reshuffle_direct::{HugePages, aio::Context};
 
@@ -15,12 +15,21 @@ const REQUEST_BYTES: usize = 1 << 20;
 /// Enough requests to keep a device busy.
 const SLOTS: usize = 4;
 
+/// Any number of threads may write at once, as long as their pages differ.
+#[derive(Debug)]
+pub struct DirectWrites {
+    file: File,
+    /// There are only as many as have ever written at once.
+    idle: Mutex<Vec<Writer>>,
+    /// The kernel has no asynchronous I/O for us, or the file system takes no such writes.
+    is_refused: AtomicBool,
+}
+
 /// Samples lie end to end and arrive at any address, so they are copied to aligned memory.
 #[derive(Debug)]
-pub struct DirectWriter {
+struct Writer {
     /// Declared first, so that it ends before the memory does.
     context: Context,
-    file: File,
     memory: HugePages,
     /// The length of the request under way in each slot.
     under_way: [Option<usize>; SLOTS],
@@ -32,27 +41,43 @@ pub fn whole_pages(stretch: &Stretch) -> Option<Range<u64>> {
     Some(start..end - end % DEVICE_BLOCK_BYTES).filter(|pages| pages.end >= pages.start + LEAST_BYTES)
 }
 
-impl DirectWriter {
-    /// `file` is open for direct writes. Absent if the kernel has no asynchronous I/O for us.
-    pub fn new(file: File) -> Option<Self> {
-        Some(Self {
-            context: Context::new(SLOTS)?,
-            file,
-            memory: HugePages::new(SLOTS / 2),
-            under_way: [None; SLOTS],
-        })
+impl DirectWrites {
+    /// `file` is open for direct writes.
+    pub fn new(file: File) -> Self {
+        Self { file, idle: Mutex::default(), is_refused: AtomicBool::new(false) }
     }
 
     /// Writes the [`whole_pages`] of each stretch. No request is under way when it returns, even after a failure.
-    pub fn write(&mut self, stretches: &[Stretch]) -> io::Result<()> {
-        let mut outcome = stretches.iter().try_for_each(|stretch| self.begin(stretch));
+    pub fn write(&self, stretches: &[Stretch]) -> io::Result<()> {
+        let idle = self.idle().pop();
+        let writer = (!self.is_refused.load(Relaxed)).then(|| idle.or_else(Writer::new)).flatten();
+        let outcome = writer.ok_or(io::ErrorKind::InvalidInput.into()).and_then(|mut writer| {
+            let outcome = writer.write(&self.file, stretches);
+            self.idle().push(writer);
+            outcome
+        });
+        outcome.inspect_err(|error| _ = self.is_refused.fetch_or(error.kind() == io::ErrorKind::InvalidInput, Relaxed))
+    }
+
+    fn idle(&self) -> MutexGuard<'_, Vec<Writer>> {
+        self.idle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Writer {
+    fn new() -> Option<Self> {
+        Some(Self { context: Context::new(SLOTS)?, memory: HugePages::new(SLOTS / 2), under_way: [None; SLOTS] })
+    }
+
+    fn write(&mut self, file: &File, stretches: &[Stretch]) -> io::Result<()> {
+        let mut outcome = stretches.iter().try_for_each(|stretch| self.begin(file, stretch));
         while self.under_way.iter().any(Option::is_some) {
             outcome = outcome.and(self.wait().map(drop));
         }
         outcome
     }
 
-    fn begin(&mut self, stretch: &Stretch) -> io::Result<()> {
+    fn begin(&mut self, file: &File, stretch: &Stretch) -> io::Result<()> {
         let pages = whole_pages(stretch).unwrap_or_default();
         for start in pages.clone().step_by(REQUEST_BYTES) {
             let slot = self.under_way.iter().position(Option::is_none).map_or_else(|| self.wait(), Ok)?;
@@ -62,7 +87,7 @@ impl DirectWriter {
                 len += piece.len();
             }
             // SAFETY: the slot's memory is not touched again while it is under way.
-            unsafe { self.context.begin_write(slot, &self.file, &self.memory[first..][..len], start) }?;
+            unsafe { self.context.begin_write(slot, file, &self.memory[first..][..len], start) }?;
             self.under_way[slot] = Some(len);
         }
         Ok(())

@@ -19,7 +19,7 @@ use super::{
     bad_sectors::BadSectors,
     btrfs,
     cold_reads::ColdReads,
-    direct::{self, DirectWriter},
+    direct::{self, DirectWrites},
     hints, huge_pages,
     interface::{DEVICE_BLOCK_BYTES, Disk, File, Stretch, read_present},
     room, vectored,
@@ -45,8 +45,8 @@ pub struct FolderDisk {
     direct_data: Option<fs::File>,
     /// From this length of the data file on, its writes go past the page cache too.
     direct_from_bytes: u64,
-    /// Made when it is first wanted. Absent if the kernel or the file system has refused.
-    direct_writer: OnceLock<Mutex<Option<DirectWriter>>>,
+    /// Made when it is first wanted.
+    direct_writes: OnceLock<Option<DirectWrites>>,
     cold_reads: ColdReads,
     locked_dir: Folder,
     /// Held while the header is replaced, since that changes names in the folder.
@@ -118,7 +118,7 @@ impl FolderDisk {
             files,
             direct_data,
             direct_from_bytes: u64::MAX,
-            direct_writer: OnceLock::new(),
+            direct_writes: OnceLock::new(),
             cold_reads: ColdReads::default(),
             locked_dir,
             replacing_header,
@@ -138,13 +138,13 @@ impl FolderDisk {
         let is_wanted =
             |_: &_| stretches.iter().any(|it| direct::whole_pages(it).is_some()) && self.writes_directly();
         let Some(file) = self.direct_data.as_ref().filter(is_wanted) else { return false };
-        let writer =
-            self.direct_writer.get_or_init(|| Mutex::new(file.try_clone().ok().and_then(DirectWriter::new)));
-        let mut slot = writer.lock().unwrap_or_else(PoisonError::into_inner);
-        let Some(writer) = slot.as_mut() else { return false };
-        let outcome = self.files[File::Data as usize].change(|_| writer.write(stretches));
-        slot.take_if(|_| outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput));
-        outcome.is_ok()
+        let writes = self.direct_writes.get_or_init(|| {
+            // The kernel's read-ahead caches in large folios. One that had a page of a direct write, and was changed during
+            // that write by another thread's cached one, could not be dropped.
+            hints::read_no_further(self.handle(File::Data));
+            file.try_clone().ok().map(DirectWrites::new)
+        });
+        writes.as_ref().is_some_and(|it| self.files[File::Data as usize].change(|_| it.write(stretches)).is_ok())
     }
 
     fn write_cached(&self, Stretch { offset, pieces }: &Stretch) -> io::Result<()> {

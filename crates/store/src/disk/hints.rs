@@ -4,7 +4,7 @@ use std::{mem, os::fd::AsRawFd};
 
 pub(super) use self::system::{
     allocate, allocate_ahead, drop_cached, forbid_copy_on_write, forbids_copy_on_write, punch_hole,
-    read_ahead, start_writeback, sync_file_system,
+    read_ahead, read_no_further, start_writeback, sync_file_system,
 };
 
 /// The room on the file system of an open file or folder, if that keeps count.
@@ -101,6 +101,12 @@ mod system {
         }
     }
 
+    /// Turns the kernel's own read-ahead off for this handle.
+    pub fn read_no_further(file: &File) {
+        // SAFETY: as above.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
+    }
+
     /// Drops the clean cached pages that the range touches, and some around them.
     pub fn drop_cached(file: &File, bytes: Range<u64>) {
         let (offset, len) =
@@ -137,6 +143,8 @@ mod system {
     pub fn start_writeback(_: &File, _: Range<u64>) {}
 
     pub fn read_ahead(_: &File, _: Range<u64>) {}
+
+    pub fn read_no_further(_: &File) {}
 
     pub fn drop_cached(_: &File, _: Range<u64>) {}
 }

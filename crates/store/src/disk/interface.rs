@@ -76,7 +76,7 @@ pub trait Disk: Send + Sync {
         stretches.iter().try_for_each(|it| self.write_at(File::Data, it.offset, &it.pieces.concat()))
     }
 
-    /// Whether the data file's writes go past the cache. Those must not run side by side.
+    /// Whether the data file's writes go past the cache, as far as they are long and cover whole pages.
     fn writes_directly(&self) -> bool {
         false
     }

@@ -26,6 +26,7 @@ mod huge_pages {
     pub fn trim(_: &File, _: u64) {}
 }
 
+pub(crate) use direct::whole_pages;
 pub use folder::FolderDisk;
 pub use hints::free_bytes;
 pub(crate) use interface::{DEVICE_BLOCK_BYTES, read_padded};
