@@ -11,7 +11,9 @@ pub mod indexing;
 pub mod job_corpus;
 pub mod kept_changes;
 pub mod logging;
+pub mod mix_report;
 pub mod nodes;
+pub mod other_jobs;
 pub mod pinning;
 pub mod ports;
 pub mod progress;
@@ -20,6 +22,8 @@ pub mod readers;
 pub mod security;
 pub mod settings;
 pub mod sharing;
+pub mod takedowns;
+pub mod unchosen_eraser;
 pub mod units;
 pub mod views;
 
