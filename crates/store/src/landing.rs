@@ -129,7 +129,8 @@ impl Landing {
         }
         pieces.sort_unstable_by_key(|&(offset, _)| offset);
         let mut stretches = Stretch::of_sorted(&pieces);
-        let direct = if disk.writes_directly() { split_off_whole_pages(&mut stretches, &padding) } else { Vec::new() };
+        let direct =
+            if disk.writes_directly() { split_off_whole_pages(&mut stretches, &padding) } else { Vec::new() };
         let is_cached = disk.write_stretches(&stretches).is_ok();
         padding.into_iter().for_each(|(departure, room)| self.ground().return_padding(departure, room));
         // No other sample has a byte in these pages, so lanes wait for the device side by side.
@@ -161,11 +162,16 @@ impl Landing {
 }
 
 /// Leaves of the stretches what is not worth a direct write, and the pages that they share with other samples, or will.
-fn split_off_whole_pages<'a>(stretches: &mut Vec<Stretch<'a>>, padding: &[(Departure, (u64, u64))]) -> Vec<Stretch<'a>> {
+fn split_off_whole_pages<'a>(
+    stretches: &mut Vec<Stretch<'a>>,
+    padding: &[(Departure, (u64, u64))],
+) -> Vec<Stretch<'a>> {
     let mut whole = Vec::new();
     for stretch in mem::take(stretches) {
         let padded_from = padding.iter().map(|&(_, room)| room).find(|(at, len)| at + len == stretch.end());
-        let Some(pages) = whole_pages(&stretch.part(stretch.offset..padded_from.map_or(stretch.end(), |it| it.0))) else {
+        let Some(pages) =
+            whole_pages(&stretch.part(stretch.offset..padded_from.map_or(stretch.end(), |it| it.0)))
+        else {
             stretches.push(stretch);
             continue;
         };

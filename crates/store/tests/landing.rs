@@ -104,7 +104,9 @@ fn lanes_that_write_side_by_side_keep_the_pages_that_they_share() {
         });
         let landed = thread::scope(|scope| {
             let (landing, land) = (&landing, &land);
-            let lane = |first| scope.spawn(move || Vec::from_iter((first..SAMPLES).step_by(4).map(|id| land(landing, id))));
+            let lane = |first| {
+                scope.spawn(move || Vec::from_iter((first..SAMPLES).step_by(4).map(|id| land(landing, id))))
+            };
             [0, 1, 2, 3].map(lane).map(|it| it.join().unwrap())
         });
         landed.into_iter().flatten().for_each(|it| store.put_landed(it, COHORT, Round::MIN).unwrap());

@@ -3,7 +3,15 @@
 //! Where a store is far larger than memory, the cache drops what was written before anybody reads it. It then only costs
 //! CPU, and pushes out what trainers have read ahead. See `journal/direct-writes.md`.
 
-use std::{fs::File, io, ops::Range, sync::{Mutex, MutexGuard, PoisonError, atomic::{AtomicBool, Ordering::Relaxed}}};
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use reshuffle_direct::{HugePages, aio::Context};
 
@@ -56,7 +64,9 @@ impl DirectWrites {
             self.idle().push(writer);
             outcome
         });
-        outcome.inspect_err(|error| _ = self.is_refused.fetch_or(error.kind() == io::ErrorKind::InvalidInput, Relaxed))
+        outcome.inspect_err(|error| {
+            _ = self.is_refused.fetch_or(error.kind() == io::ErrorKind::InvalidInput, Relaxed)
+        })
     }
 
     fn idle(&self) -> MutexGuard<'_, Vec<Writer>> {
@@ -66,7 +76,11 @@ impl DirectWrites {
 
 impl Writer {
     fn new() -> Option<Self> {
-        Some(Self { context: Context::new(SLOTS)?, memory: HugePages::new(SLOTS / 2), under_way: [None; SLOTS] })
+        Some(Self {
+            context: Context::new(SLOTS)?,
+            memory: HugePages::new(SLOTS / 2),
+            under_way: [None; SLOTS],
+        })
     }
 
     fn write(&mut self, file: &File, stretches: &[Stretch]) -> io::Result<()> {

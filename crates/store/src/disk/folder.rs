@@ -144,7 +144,9 @@ impl FolderDisk {
             hints::read_no_further(self.handle(File::Data));
             file.try_clone().ok().map(DirectWrites::new)
         });
-        writes.as_ref().is_some_and(|it| self.files[File::Data as usize].change(|_| it.write(stretches)).is_ok())
+        writes
+            .as_ref()
+            .is_some_and(|it| self.files[File::Data as usize].change(|_| it.write(stretches)).is_ok())
     }
 
     fn write_cached(&self, Stretch { offset, pieces }: &Stretch) -> io::Result<()> {

@@ -17,8 +17,10 @@ mod syncs;
 use std::{io, mem, time::Duration};
 
 use reshuffle_node::{Memory, Time};
-use reshuffle_plan::RecordId;
-use reshuffle_store::tasks::{Synced, Written};
+use reshuffle_store::{
+    FreshRecords,
+    tasks::{Synced, Written},
+};
 use reshuffle_wire::pool::Pool;
 
 use self::{backlog::Backlog, checks::Checks, syncs::Syncs};
@@ -36,9 +38,8 @@ pub struct Pipeline {
     pub checks: Checks,
     /// The demands of the last poll.
     demands: Demands,
-    /// The samples of the coming slice in the write that is under way, and in those that have ended.
-    arriving: Vec<RecordId>,
-    arrived: Vec<RecordId>,
+    /// The records of the writes that have ended.
+    arrived: Vec<FreshRecords>,
 }
 
 /// A point in the series of blocks that the pipeline has accepted.
@@ -85,8 +86,8 @@ impl Pipeline {
         self.syncs.sync_soon();
     }
 
-    /// The samples of the coming slice that have been written since the last call, in that order.
-    pub fn take_arrivals(&mut self) -> Vec<RecordId> {
+    /// What has been written since the last call, in that order.
+    pub fn take_arrivals(&mut self) -> Vec<FreshRecords> {
         mem::take(&mut self.arrived)
     }
 
@@ -101,8 +102,8 @@ impl Pipeline {
 impl Pipeline {
     pub(super) fn new(memory: Memory, trust_hashes_for: Duration) -> Self {
         let (backlog, checks) = (Backlog::new(memory), Checks::new(trust_hashes_for));
-        let (syncs, demands, arriving, arrived) = Default::default();
-        Self { backlog, syncs, checks, demands, arriving, arrived }
+        let (syncs, demands, arrived) = Default::default();
+        Self { backlog, syncs, checks, demands, arrived }
     }
 
     /// Whether no task reads side information or syncs, so that samples may be moved.
@@ -187,10 +188,9 @@ impl Pipeline {
 
     pub(super) fn finish_write(&mut self, written: Written, policy: &mut Policy) -> io::Result<()> {
         self.backlog.note_all_written();
-        self.arrived.append(&mut self.arriving);
         let outcome = policy.store.finish_write(written).inspect_err(|error| policy.lose(&error.lost));
         policy.erasure.finish_write(outcome.is_err());
-        outcome.map_err(|error| error.source)
+        outcome.map(|fresh| self.arrived.push(fresh)).map_err(|error| error.source)
     }
 
     pub(super) fn finish_sync(&mut self, synced: Synced, policy: &mut Policy) -> io::Result<()> {
@@ -212,7 +212,8 @@ impl Pipeline {
             if reservation.make_way_for_index(policy) {
                 return;
             }
-            let wanted_bytes = policy.room_wanted_for(block);
+            let has_plain_room = segment.is_none() && policy.has_plain_room_for(block);
+            let wanted_bytes = if has_plain_room { 0 } else { policy.room_wanted_for(block) };
             if wanted_bytes > 0 && !policy.plan.has_room(wanted_bytes) {
                 if self.syncs.has_more_to_free() {
                     self.syncs.free_more(policy);
@@ -232,17 +233,29 @@ impl Pipeline {
                     self.syncs.free_early(policy);
                 }
             }
-            let block = self.backlog.take_decoded().expect("it was just seen");
+            let mut block = self.backlog.take_decoded().expect("it was just seen");
             bytes += block.memory_bytes.max(LEAST_BYTES_A_PIECE * block.pieces.len() as u64);
+            let round = self.checks.trust.round();
+            if has_plain_room {
+                let placed_before = policy.store.placed().len();
+                let placed_bytes = policy.place_plainly(&mut block, round);
+                self.checks.note_arrival(now, placed_bytes + policy.room_wanted_for(&block));
+                for (sample, offset) in policy.store.placed_from(placed_before) {
+                    self.checks.note_placed(sample, offset, round);
+                }
+            }
             self.checks.note_arrival(now, wanted_bytes);
             let placed_before = policy.store.placed().len();
-            for completed in policy.place(block, self.checks.trust.round()) {
+            for completed in policy.place(block, round) {
                 self.checks.check_arrival(completed);
             }
             for (sample, offset) in policy.store.placed_from(placed_before) {
                 if policy.plan.is_in_slice(sample) {
-                    self.checks.note_placed(sample, offset, &policy.store);
-                    self.arriving.push(sample);
+                    self.checks.note_placed(
+                        sample,
+                        offset,
+                        policy.store.verified_in(sample).unwrap_or(round),
+                    );
                 }
             }
         }
