@@ -31,6 +31,9 @@ pub(super) const IDLE_CALLER_STAYS: Duration = ms(10_000);
 /// An owner is at its cap once its pacer has had no longer gap than the first for as long as the second.
 const LONGEST_GAP: Duration = ms(20);
 const AT_ITS_CAP_AFTER: Duration = ms(200);
+/// Only a caller on a fast link keeps so many requests open. One task answers them all, so that its thread need not wait for
+/// the loop in between. Other callers take turns by the request.
+const ANSWERED_TOGETHER_FROM: usize = 3;
 const IDLE_BUFFER_BYTES: usize = 24 << 20;
 
 pub struct PeerServer {
@@ -52,7 +55,7 @@ struct Caller {
     /// Absent if the caller refills its disk, and so is owed nothing.
     exchange: Option<ExchangeId>,
     is_welcomed: bool,
-    /// Samples, and their stripe. One is read at a time, so that the answers are in order.
+    /// Samples, and their stripe. One task reads for a caller at a time, so that the answers are in order.
     requests: VecDeque<(Vec<SampleId>, u32)>,
     /// What the pacer was charged for the read under way, if there is one.
     reading_bytes: Option<u64>,
@@ -170,7 +173,7 @@ impl PeerServer {
         if let Some(caller) = self.callers.get_mut(&served.caller) {
             self.pacer.correct(now, caller.reading_bytes.take().unwrap_or(0), served.message_bytes);
             caller.active_at = now;
-            if let Some([head, blocks]) = served.unsent {
+            for [head, blocks] in served.unsent {
                 out.send_parts(served.caller, head, [blocks]);
             }
             if now < self.pacer.free_at() + LONGEST_GAP && now >= self.pacer_busy_since + AT_ITS_CAP_AFTER {
@@ -238,16 +241,21 @@ impl PeerServer {
             if now < self.pacer.free_at() {
                 return Some(self.pacer.free_at());
             }
-            let (samples, stripe) = caller.requests.pop_front()?;
-            let mut labels = cache.store().begin_labelling(&samples);
-            let bytes = keep_within_a_request(&mut labels);
+            let is_fast =
+                caller.requests.len() >= ANSWERED_TOGETHER_FROM && self.pacer.bits_per_second.is_none();
+            let (count, mut bytes) = (if is_fast { caller.requests.len() } else { 1 }, 0);
+            let tasks = Vec::from_iter(caller.requests.drain(..count).map(|(samples, stripe)| {
+                let mut labels = cache.store().begin_labelling(&samples);
+                bytes += keep_within_a_request(&mut labels);
+                let (vouchers, buffers) = (vouchers.of(labels.samples()), self.buffers.clone());
+                ServeTask { caller: link, labels, vouchers, stripe, buffers }
+            }));
             (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
             if now >= self.pacer.free_at() + LONGEST_GAP {
                 self.pacer_busy_since = now;
             }
             self.pacer.charge(now, bytes);
-            let (vouchers, buffers) = (vouchers.of(labels.samples()), self.buffers.clone());
-            pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
+            pool.submit(Task::Serve(tasks));
         }
         None
     }

@@ -20,13 +20,28 @@ pub struct ServeTask {
 pub struct Served {
     pub caller: LinkId,
     pub message_bytes: u64,
-    /// The head and the tail of a [`FromPeer::Blocks`], unless the task's thread has sent them.
-    pub unsent: Option<[Bytes; 2]>,
+    /// The head and the tail of each [`FromPeer::Blocks`], unless the task's thread has sent them.
+    pub unsent: Vec<[Bytes; 2]>,
 }
 
 impl ServeTask {
+    /// Answers one caller's requests in order. `send` gets each answer while that is in the core's cache, and may hand it back.
+    pub fn run_all(
+        tasks: Vec<Self>,
+        disk: &dyn Disk,
+        send: impl Fn(LinkId, [Bytes; 2]) -> Option<[Bytes; 2]>,
+    ) -> Served {
+        let mut served = Served { caller: tasks[0].caller, message_bytes: 0, unsent: Vec::new() };
+        for task in tasks {
+            let message = task.run(disk);
+            served.message_bytes += (message[0].len() + message[1].len()) as u64;
+            served.unsent.extend(send(served.caller, message));
+        }
+        served
+    }
+
     /// Leaves out what cannot be read. The caller then turns to a sender.
-    pub fn run(self, disk: &dyn Disk) -> Served {
+    fn run(self, disk: &dyn Disk) -> [Bytes; 2] {
         let (mut heads, mut to_read) = (Vec::new(), Vec::with_capacity(self.vouchers.len()));
         self.labels.read_ahead(disk);
         self.labels.run(disk, |nth, label, read| {
@@ -62,10 +77,6 @@ impl ServeTask {
             }
         }
         let head = Bytes::from(message::encode_head(&FromPeer::Blocks(listed), end));
-        Served {
-            caller: self.caller,
-            message_bytes: (head.len() + end) as u64,
-            unsent: Some([head, self.buffers.share(buffer).slice(..end)]),
-        }
+        [head, self.buffers.share(buffer).slice(..end)]
     }
 }

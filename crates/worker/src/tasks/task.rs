@@ -65,7 +65,8 @@ pub enum Task {
     Shrink(ShrinkTask),
     Check(Priority, CheckTask),
     List(ListTask),
-    Serve(ServeTask),
+    /// One or more requests of one caller.
+    Serve(Vec<ServeTask>),
     SaveRecord(Header),
     WriteLease(WriteLease, LeaseNote),
 }
@@ -109,14 +110,12 @@ impl Task {
     pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 8;
 
     /// As [`Self::run`], for a thread that can `send` a message on a link. That spares the loop an answer to a peer.
-    pub fn run_and_send(self, disk: &dyn Disk, send: impl FnOnce(LinkId, [Bytes; 2])) -> Done {
-        let mut done = self.run(disk);
-        if let Done::Serve(served) = &mut done
-            && let Some(message) = served.unsent.take()
-        {
-            send(served.caller, message);
-        }
-        done
+    pub fn run_and_send(self, disk: &dyn Disk, send: impl Fn(LinkId, [Bytes; 2])) -> Done {
+        let Self::Serve(tasks) = self else { return self.run(disk) };
+        Done::Serve(ServeTask::run_all(tasks, disk, |link, message| {
+            send(link, message);
+            None
+        }))
     }
 
     /// Blocks.
@@ -135,7 +134,7 @@ impl Task {
             Self::Shrink(task) => Done::Cache(CacheDone::Shrink(task.run(disk))),
             Self::Check(priority, task) => Done::Cache(CacheDone::Check(priority, task.run(disk))),
             Self::List(task) => Done::List(task.run(disk)),
-            Self::Serve(task) => Done::Serve(task.run(disk)),
+            Self::Serve(tasks) => Done::Serve(ServeTask::run_all(tasks, disk, |_, message| Some(message))),
             Self::SaveRecord(header) => Done::SaveRecord(header.write(disk)),
             Self::WriteLease(write, lease) => Done::WriteLease(write(lease.clone()).then_some(lease)),
         }
