@@ -16,6 +16,9 @@ use crate::lanes::Lanes;
 /// From this size on, a sample is worth a system call of its own.
 const LEAST_LANDED_BYTES: u64 = 32 << 10;
 
+/// With the number of the thread.
+type Outcome = (usize, Done);
+
 /// Each task gets a thread at once, so a slow one delays no other. Threads are started only as they are needed,
 /// since a benchmark runs a thousand workers on one machine. There are at most [`Task::MOST_AT_ONCE`].
 pub struct DiskThreads {
@@ -23,10 +26,12 @@ pub struct DiskThreads {
     waker: Arc<Waker>,
     lanes: Lanes,
     width: usize,
-    threads: usize,
+    /// Each thread's inbox, and how many tasks it has.
+    threads: Vec<(Sender<Task>, usize)>,
+    /// The one that has finished last gets the next task, since its buffers are the warmest.
+    idle: Vec<usize>,
     under_way: usize,
-    tasks: (Sender<Task>, Receiver<Task>),
-    outcomes: (Sender<Done>, Receiver<Done>),
+    outcomes: (Sender<Outcome>, Receiver<Outcome>),
 }
 
 impl DiskThreads {
@@ -39,34 +44,38 @@ impl DiskThreads {
             waker,
             lanes,
             width,
-            threads: 0,
+            threads: Vec::new(),
+            idle: Vec::new(),
             under_way: 0,
-            tasks: unbounded(),
             outcomes: unbounded(),
         }
     }
 
-    fn start_thread(&mut self) {
+    /// Returns its number, or that of the least busy thread if the system refuses another.
+    fn start_thread(&mut self) -> usize {
         let (disk, waker, lanes) = (self.disk.disk.clone(), self.waker.clone(), self.lanes.clone());
-        let (tasks, outcomes) = (self.tasks.1.clone(), self.outcomes.0.clone());
+        let ((inbox, tasks), outcomes, number) =
+            (unbounded::<Task>(), self.outcomes.0.clone(), self.threads.len());
         let started = thread::Builder::new().name("disk".into()).spawn(move || {
             for task in tasks {
                 // A worker that lost a task would look healthy and never finish; a dead one is restarted.
                 let done = catch_unwind(AssertUnwindSafe(|| {
                     task.run_and_send(&*disk, |link, pieces| lanes.send(link, pieces))
                 }));
-                if outcomes.send(done.unwrap_or_else(|_| std::process::abort())).is_err()
+                if outcomes.send((number, done.unwrap_or_else(|_| std::process::abort()))).is_err()
                     || waker.wake().is_err()
                 {
                     return;
                 }
             }
         });
-        match started {
-            Ok(_) => self.threads += 1,
+        if let Err(error) = started {
             // Tasks never wait for each other, so fewer threads are only slower.
-            Err(error) => assert!(self.threads > 0, "cannot start a thread: {error}"),
+            let least_busy = (0..number).min_by_key(|&it| self.threads[it].1);
+            return least_busy.unwrap_or_else(|| panic!("cannot start a thread: {error}"));
         }
+        self.threads.push((inbox, 0));
+        number
     }
 }
 
@@ -74,10 +83,10 @@ impl DiskPool for DiskThreads {
     fn submit(&mut self, task: Task) {
         self.under_way += 1;
         assert!(self.under_way <= Task::MOST_AT_ONCE, "the worker has too many tasks under way");
-        if self.under_way > self.threads {
-            self.start_thread();
-        }
-        self.tasks.0.send(task).expect("the pool keeps a receiver");
+        let number = self.idle.pop().unwrap_or_else(|| self.start_thread());
+        let (inbox, tasks) = &mut self.threads[number];
+        *tasks += 1;
+        inbox.send(task).expect("a thread ends only after the pool");
     }
 
     fn width(&self) -> usize {
@@ -89,6 +98,10 @@ impl DiskPool for DiskThreads {
     }
 
     fn finished(&mut self) -> Option<Done> {
-        self.outcomes.1.try_recv().ok().inspect(|_| self.under_way -= 1)
+        let (number, done) = self.outcomes.1.try_recv().ok()?;
+        self.under_way -= 1;
+        self.threads[number].1 -= 1;
+        self.idle.extend((self.threads[number].1 == 0).then_some(number));
+        Some(done)
     }
 }

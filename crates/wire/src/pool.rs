@@ -5,6 +5,7 @@ use std::{
     collections::VecDeque,
     ops::{Deref, DerefMut},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    thread::{self, ThreadId},
 };
 
 use bytes::Bytes;
@@ -26,14 +27,14 @@ pub struct Pool {
 
 #[derive(Default)]
 struct Idle {
-    /// The most recently used is last.
-    buffers: VecDeque<Vec<u8>>,
+    /// Each with the thread that used it last. The most recently used is last.
+    buffers: VecDeque<(ThreadId, Vec<u8>)>,
     bytes: usize,
 }
 
 impl Idle {
     fn remove(&mut self, at: usize) -> Option<Vec<u8>> {
-        self.buffers.remove(at).inspect(|buffer| self.bytes -= buffer.capacity())
+        self.buffers.remove(at).map(|it| it.1).inspect(|buffer| self.bytes -= buffer.capacity())
     }
 }
 
@@ -55,7 +56,14 @@ impl Pool {
             return vec![0; bytes];
         }
         let mut idle = self.idle();
-        let fitting = idle.buffers.iter().rposition(|buffer| (bytes..2 * bytes).contains(&buffer.capacity()));
+        // A thread's own buffer is likely to be in its core's cache still.
+        let (fits, own) =
+            (|it: &(_, Vec<u8>)| (bytes..2 * bytes).contains(&it.1.capacity()), thread::current().id());
+        let fitting = idle
+            .buffers
+            .iter()
+            .rposition(|it| it.0 == own && fits(it))
+            .or_else(|| idle.buffers.iter().rposition(fits));
         let found = fitting.and_then(|at| idle.remove(at));
         if found.is_none() {
             let kept_bytes = idle.bytes.saturating_sub(bytes).max(GROWS_WHILE_IDLE_BYTES);
@@ -133,7 +141,7 @@ impl Drop for Buffer {
         let Some(pool) = &self.pool else { return };
         let mut idle = pool.idle();
         idle.bytes += self.buffer.capacity();
-        idle.buffers.push_back(std::mem::take(&mut self.buffer));
+        idle.buffers.push_back((thread::current().id(), std::mem::take(&mut self.buffer)));
         while idle.buffers.len() > MAX_IDLE_BUFFERS || idle.bytes > pool.max_idle_bytes {
             idle.remove(0);
         }
@@ -164,13 +172,21 @@ mod tests {
     }
 
     #[test]
+    fn a_thread_gets_its_own_buffer_back_and_then_any() {
+        let pool = Pool::default();
+        drop(pool.lend(vec![1; 100_000]));
+        thread::scope(|scope| _ = scope.spawn(|| drop(pool.lend(vec![2; 100_000]))));
+        assert_eq!([(); 3].map(|()| pool.take(100_000)[0]), [1, 2, 0]);
+    }
+
+    #[test]
     fn idle_memory_is_bounded() {
         let pool = Pool::default();
         for bytes in [MIN_POOLED_BYTES, 1 << 20] {
             drop(Vec::from_iter((0..600).map(|_| pool.share(pool.take(bytes)))));
             let idle = pool.idle();
             assert!(idle.buffers.len() <= MAX_IDLE_BUFFERS);
-            assert!(idle.buffers.iter().map(Vec::capacity).sum::<usize>() <= DEFAULT_IDLE_BYTES);
+            assert!(idle.buffers.iter().map(|it| it.1.capacity()).sum::<usize>() <= DEFAULT_IDLE_BYTES);
         }
     }
 }
