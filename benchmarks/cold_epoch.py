@@ -101,7 +101,7 @@ def measure(size: int, folder: Path, options: argparse.Namespace) -> str:
     slice_bytes, first = options.slice_mb * 10**6, options.untimed_epochs
     corpus = f"synthetic:samples={options.workers * slice_bytes // size},size={size},sigma={options.sigma}"
     output_of("credentials", keys := folder / "keys")
-    flags = "--transport", "peers", "--spare", options.spare, "--credentials", keys
+    flags = "--transport", "peers", "--spare", options.spare, "--credentials", keys, *options.flags
     with Cluster(corpus, folder / "run", options.workers, *flags) as cluster, ExitStack() as helpers:
         pipes, pids = [], [cluster.nodes[name]["pid"] for name in cluster.workers]
         for name in cluster.workers:
@@ -145,6 +145,7 @@ def main() -> None:
     parser.add_argument("--untimed-epochs", type=int, default=3)
     parser.add_argument("--epochs", type=int, default=1)
     parser.add_argument("--lone-trainers", type=int, default=3, help="how many read alone, in turn")
+    parser.add_argument("flags", nargs="*", help="for `reshuffle up`, after `--`")
     options = parser.parse_args()
     print(f"{COLUMNS}\n(the last six are for each byte or MB trained, and the last five the device's)")
     for size in options.sizes:

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use reshuffle_shell::security;
 use reshuffle_wire::xor::xor_of;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -71,23 +71,16 @@ fn repeat(step: &mut impl FnMut() -> Result<usize>, duration: Duration) -> Resul
 }
 
 /// AES-128-GCM with a fixed key and nonce, which serves only to take its time. Opening costs the same.
-pub struct Cipher(Option<LessSafeKey>);
+pub struct Cipher(Option<security::Cipher>);
 
 impl Cipher {
     /// A cipher that is off does nothing.
     pub fn new(is_on: bool) -> Self {
-        Self(
-            is_on.then(|| {
-                LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[1; 16]).expect("that is 128 bits"))
-            }),
-        )
+        Self(is_on.then(|| security::Cipher::new(&[1; 16]).expect("that is 128 bits")))
     }
 
     pub fn seal(&self, bytes: &mut [u8]) {
-        let nonce = Nonce::assume_unique_for_key([0; 12]);
-        _ = black_box(
-            self.0.as_ref().map(|key| key.seal_in_place_separate_tag(nonce, Aad::from([0; 26]), bytes)),
-        );
+        black_box(self.0.as_ref().map(|cipher| cipher.seal_in_place([0; 12], &[0; 26], bytes)));
     }
 }
 

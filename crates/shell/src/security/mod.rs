@@ -20,7 +20,7 @@ use reshuffle_wire::access::{self, Forbidden, Permission, Role};
 use socket2::SockRef;
 
 pub(crate) use self::error::refusal;
-pub use self::{credentials::Credentials, error::SecurityError};
+pub use self::{credentials::Credentials, error::SecurityError, tls::Cipher};
 use self::{
     plain::{Dialled, Plain},
     tls::Tls,

@@ -4,6 +4,7 @@
 //! rustls does the `handshake` and derives all keys. The `records` that follow are sealed and opened here, so that
 //! each direction can run on a thread of its own, and the cipher's pass over the bytes is also their only copy.
 
+mod cipher;
 mod ciphertext;
 mod handshake;
 mod records;
@@ -17,6 +18,7 @@ use std::{
 use mio::net::TcpStream;
 use reshuffle_wire::access::Role;
 
+pub use self::cipher::Cipher;
 use self::{
     handshake::Handshake,
     records::{MAX_PLAINTEXT_BYTES, Records},

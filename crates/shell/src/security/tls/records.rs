@@ -8,19 +8,20 @@ use std::{
     },
 };
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::{
     ConnectionTrafficSecrets, ExtractedSecrets,
     crypto::cipher::{self, Iv},
     kernel::KernelConnection,
 };
 
-use super::ciphertext::{BUFFER_BYTES, Ciphertext};
+use super::{
+    cipher::{Cipher, Nonce, TAG_BYTES},
+    ciphertext::{BUFFER_BYTES, Ciphertext},
+};
 use crate::lock;
 
 pub const HEADER_BYTES: usize = 5;
 pub const MAX_PLAINTEXT_BYTES: usize = 16 << 10;
-const TAG_BYTES: usize = 16;
 /// The content type and the tag.
 const TRAILER_BYTES: usize = 1 + TAG_BYTES;
 const MAX_BODY_BYTES: usize = MAX_PLAINTEXT_BYTES + TRAILER_BYTES;
@@ -56,7 +57,7 @@ enum Direction {
 }
 
 struct Key {
-    key: LessSafeKey,
+    cipher: Cipher,
     iv: Iv,
     sequence: u64,
 }
@@ -114,18 +115,14 @@ impl Records {
         let opener = &mut *lock(&self.opener);
         if opener.plaintext_bytes == 0 {
             let Some(header) = opener.await_record(socket)? else { return Ok(0) };
-            let (nonce, aad, length) = (opener.key.next_nonce(), Aad::from(header), body_bytes(&header));
+            let (nonce, length) = (opener.key.next_nonce(), body_bytes(&header));
             opener.received.consume(HEADER_BYTES);
             opener.trailing_bytes = length;
-            let (sealed, tag) = opener.received.waiting()[..length].split_at_mut(length - TAG_BYTES);
-            let is_direct = sealed.len() <= into.len();
-            let opened = if is_direct {
-                let into = &mut into[..sealed.len()];
-                opener.key.key.open_separate_gather(nonce, aad, sealed, tag, into).map(|()| into)
-            } else {
-                opener.key.key.open_in_place_separate_tag(nonce, aad, tag, sealed)
-            };
-            let opened = opened.map_err(|_| io::Error::other(rustls::Error::DecryptError))?;
+            let direct = into.get_mut(..length - TAG_BYTES);
+            let is_direct = direct.is_some();
+            let opened =
+                opener.key.cipher.open(nonce, &header, &mut opener.received.waiting()[..length], direct);
+            let opened = opened.ok_or_else(|| io::Error::other(rustls::Error::DecryptError))?;
             let bytes = opened.iter().rposition(|&byte| byte != 0).ok_or_else(unexpected_record)?;
             match (opened[bytes], &opened[..bytes]) {
                 (APPLICATION_DATA, []) | (HANDSHAKE, [NEW_SESSION_TICKET, ..]) => {}
@@ -188,14 +185,13 @@ impl Key {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             return Err(io::Error::other("a cipher was agreed that was not offered"));
         };
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(io::Error::other)?;
-        Ok(Self { key: LessSafeKey::new(key), iv, sequence })
+        Ok(Self { cipher: Cipher::new(key.as_ref())?, iv, sequence })
     }
 
     fn next_nonce(&mut self) -> Nonce {
         let nonce = cipher::Nonce::new(&self.iv, self.sequence);
         self.sequence += 1;
-        Nonce::assume_unique_for_key(nonce.0)
+        nonce.0
     }
 }
 
@@ -229,11 +225,7 @@ impl Sealer {
         let (header, nonce) = ([APPLICATION_DATA, 3, 3, high, low], self.key.next_nonce());
         let record = &mut self.unsent.room(HEADER_BYTES + length)[..HEADER_BYTES + length];
         record[..HEADER_BYTES].copy_from_slice(&header);
-        let (sealed, trailer) = record[HEADER_BYTES..].split_at_mut(content.len());
-        self.key
-            .key
-            .seal_out_of_place_scatter(nonce, Aad::from(header), content, sealed, &[content_type], trailer)
-            .expect("the lengths fit");
+        self.key.cipher.seal(nonce, &header, content, content_type, &mut record[HEADER_BYTES..]);
         self.unsent.fill(HEADER_BYTES + length);
     }
 }
