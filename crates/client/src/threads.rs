@@ -72,7 +72,7 @@ impl<B: Buffer> ReadThreads<B> {
         let (tasks, coldness) = (unbounded::<Task<B>>(), Arc::<Coldness>::default());
         for _ in 0..threads {
             let (slice, tasks) = (slice.clone(), tasks.1.clone());
-            let coldness = (threads >= LEAST_THREADS_FOR_THE_DEVICE && std::env::var_os("X_HINTS").is_none()).then(|| coldness.clone());
+            let coldness = (threads >= LEAST_THREADS_FOR_THE_DEVICE).then(|| coldness.clone());
             let work = move || {
                 let mut reader = None;
                 tasks

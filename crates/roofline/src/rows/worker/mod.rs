@@ -78,10 +78,6 @@ fn steady(bench: &Bench, sample_bytes: usize, transport: Transport, medium: Medi
             // Between peers, what has not come in an epoch is read back.
             Ok((bytes / seconds, slice_bytes as f64 / bytes - 1.0, job.remarks(cpu_s, bytes)?))
         })?;
-    if std::env::var_os("X_QUICK").is_some() {
-        println!("{:.1} {remarks}", real_bytes_per_s * 8e-9);
-        std::process::exit(0);
-    }
     let duties = match transport {
         Transport::Relay => Duties::Decoding,
         Transport::Peers => Duties::Serving { read_back },

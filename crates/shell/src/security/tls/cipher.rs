@@ -20,7 +20,7 @@ enum Library {
 
 impl Cipher {
     pub fn new(key: &[u8]) -> io::Result<Self> {
-        Self::of_library(key, is_ring_faster() && std::env::var_os("X_NORING").is_none()).ok_or_else(|| io::Error::other("the key is not of 128 bits"))
+        Self::of_library(key, is_ring_faster()).ok_or_else(|| io::Error::other("the key is not of 128 bits"))
     }
 
     fn of_library(key: &[u8], is_ring: bool) -> Option<Self> {

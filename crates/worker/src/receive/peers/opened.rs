@@ -71,9 +71,6 @@ impl Opened {
     /// Blocks. Writes the samples that can land. Once all have, nothing holds on to the message.
     pub fn land(&mut self, landing: &Landing, disk: &dyn Disk) {
         let Ok(Content::Samples(_, blocks)) = &mut self.content else { return };
-        if disk.writes_directly() && !std::env::var_os("X_NOLANES").is_none() {
-            return;
-        }
         let pieces = blocks.iter().flat_map(|block| &block.pieces);
         let whole =
             pieces.filter_map(|piece| if let Piece::Whole(sample) = piece { Some(sample) } else { None });
