@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import contextlib
+import itertools
 import json
 import shutil
 import sys
@@ -83,6 +84,7 @@ def test_a_job_without_readers_is_refused_unless_its_view_blocks_them(
     done = command("run", *flags, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 0, taking, 1)
     assert (done.returncode != 0, done.stdout, "--block" in done.stderr) == (True, "", True), done.stderr
     assert "--block" in refusal("run", *flags, "--dir", tmp_path / "m0", "--", "true")
+    assert "--block" in refusal("bench", *flags, "--workers", 1, "--epochs", 1)
     assert "--block" in refusal("up", *flags, "--dir", tmp_path / "up", "--workers", 1)
     output_of("index", folder, "--manifest", path, "--view", "rest", "--block", gone)
     ((keys,),) = launch(tmp_path / "view", [0], *flags, "--view", "rest", machines=1)[0]
@@ -122,6 +124,19 @@ def test_no_epoch_is_released_past_a_damaged_takedown(up, tmp_path, folder, samp
         wait_until(lambda: "damaged" in (job.status()["next"]["blocked"] or ""), "status names the file")
         (tmp_path / "twin.takedown-1").replace(path.with_name("job.takedown-1"))
     assert epoch.result() == set(keys[2:])
+
+
+def test_a_launch_that_it_races_with_lacks_it(tmp_path, store, folder, samples, url, take_down):
+    """It comes after the launch has read the takedowns, as its master begins to."""
+    keys, looks = list(samples), itertools.count()
+
+    def come_between(request):
+        if request.path == "/job.takedown-1" and next(looks) == 1:
+            take_down(store.root / "job", keys[:2])
+
+    store.interfere = come_between
+    slices = launch(tmp_path, [0], "--corpus", folder, "--manifest", url, "--readers", 2, machines=1)[0]
+    assert set(slices[0][0]) == set(keys[2:])
 
 
 def test_a_jobs_own_changes_go_with_it_and_others_are_warned(tmp_path, folder, samples, path, listing):
@@ -246,6 +261,8 @@ def test_a_blank_master_with_no_corpus_finds_it_by_the_record(
         "peers",
         *readers,
     ]
+    take_down(path, keys[6:7])
+    (folder / keys[6]).unlink()
     with contextlib.closing(nodes):
         nodes.start("master", "m0", *master, *corpus)
         nodes.start("sender", "s0", "--master", nodes.address, *corpus)
@@ -259,6 +276,9 @@ def test_a_blank_master_with_no_corpus_finds_it_by_the_record(
         take_down(path, keys[:4])
         if readers:
             assert keys_of(nodes, 2) == set(keys[5::2])
+            done = nodes.command("corpus", "drop", "--keys", listing(keys[5:6]))
+            assert (done.returncode, done.stderr) == (0, "dropped 1 samples\n")
+            assert path.with_name("job.change-1").exists()
         else:
             wait_until(lambda: times_out(nodes, 2) and nodes.processes.ended(), "the master has refused")
             nodes.await_log("m0", "--block")
@@ -281,3 +301,14 @@ def test_under_a_mix_it_leaves_holes_and_moves_no_other_sample(up, store, folder
     for each in [job, up(1, *flags, "--job", "branch", corpus=folder)]:
         for epoch in range(3):
             assert each.epoch(epoch)["w0"].keys[:] == [key for key in planned[epoch] if key not in gone]
+
+
+def test_a_private_job_heeds_those_of_the_manifest_that_it_copies(folder, samples, path, take_down):
+    keys, flags = list(samples), ["--manifest", path, "--readers", "2"]
+    take_down(path, keys[:2])
+    dataset = Dataset(corpus=folder, flags=flags, tail="uneven", transform=lambda key, _: key)
+    for epoch in range(2):
+        dataset.set_epoch(epoch)
+        assert set(DataLoader(dataset, batch_size=None)) == set(keys[2 + epoch :])
+        take_down(path, keys[:3])
+    assert not list(path.parent.glob("*.reached-*"))
