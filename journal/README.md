@@ -729,6 +729,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Waits as they happen](waits-as-they-happen.md)
 - [Direct writes](direct-writes.md)
 - [Lanes](lanes.md)
+- [Warm lanes](warm-lanes.md): where a worker spends its CPU on long samples, the cipher, and checksums for reading back
 - [Long samples on a cold disk](cold-long-samples.md): why an epoch had got slower, and reading past the cache
 - [Reading ahead for peers, and padded writes](reading-ahead-for-peers-and-padded-writes.md)
 - [The bookkeeping of short samples](the-bookkeeping-of-short-samples.md)
