@@ -1,41 +1,18 @@
 """A home folder that is read-only, or shared with poor locks, ends no launch."""
 
-import ctypes
 import errno
 import gzip
 import os
-import struct
 import subprocess
 import sys
 
 import pytest
 
 from cluster import PATIENCE_S, in_parallel
+from poor_locks import answering_flock
 from test_corpus_lists import write
 
 COUNT = "import reshuffle; print(len(reshuffle.connect().epoch(0)))"
-
-
-def answering_flock(code):
-    """A `preexec_fn` after which `flock` locks nothing, and gives this error number."""
-    number, libc = {"x86_64": 73, "aarch64": 32}[os.uname().machine], ctypes.CDLL(None)
-    load_call, if_equal, answer, with_errno, allow = 0x20, 0x15, 6, 0x50000, 0x7FFF0000
-    steps = [
-        (load_call, 0, 0, 0),
-        (if_equal, 0, 1, number),
-        (answer, 0, 0, with_errno | code),
-        (answer, 0, 0, allow),
-    ]
-    rules = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
-
-    def install():
-        no_new_privileges, seccomp, as_filter = 38, 22, 2
-        assert libc.prctl(no_new_privileges, 1, 0, 0, 0) == 0
-        assert (
-            libc.prctl(seccomp, as_filter, struct.pack("HP", len(steps), ctypes.addressof(rules)), 0, 0) == 0
-        )
-
-    return install
 
 
 @pytest.mark.parametrize("code", [0, errno.ENOLCK, errno.ENOSYS], ids=["local", "nolock", "noflock"])

@@ -87,7 +87,7 @@ pub use source::{
     store_requests,
 };
 pub use staging::{
-    Erasure, RoomKeeper, WorkerRoom, claim_copies, delete_unused_copies, is_on_a_local_disk, mirror_beside,
+    Erasure, RoomKeeper, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,
     room_for_copies, unstage_for_the_worker,
 };
 pub use synthetic::Synthetic;

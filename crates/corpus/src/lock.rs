@@ -81,14 +81,16 @@ fn open(path: &Path) -> io::Result<fs::File> {
     open_or_create(path, fs::File::options().read(true).write(true))
 }
 
+/// Whether every process that can open this file runs on this machine.
+pub fn is_on_a_local_disk(file: &fs::File) -> bool {
+    Mount::of(file).is_some_and(|mount| LOCAL.contains(&mount.kind.as_str()))
+}
+
 /// Whether the exclusive lock on `locked` is known to keep out everybody who can open `path`.
 fn holds_everywhere(path: &Path, locked: &fs::File) -> bool {
-    let reaches_all = |mount: Mount| {
-        LOCAL.contains(&mount.kind.as_str())
-            || mount.options.split(',').any(|it| WITH_SHARED_LOCKS.contains(&it))
-    };
+    let passes_locks_on = |mount: Mount| mount.options.split(',').any(|it| WITH_SHARED_LOCKS.contains(&it));
     let second = no_follow().write(true).open(path);
-    Mount::of(locked).is_some_and(reaches_all)
+    (is_on_a_local_disk(locked) || Mount::of(locked).is_some_and(passes_locks_on))
         && second.is_ok_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
@@ -124,7 +126,7 @@ impl Renewal {
     }
 }
 
-struct Lease {
+pub struct Lease {
     path: PathBuf,
     /// The file starts with this, and the last [`Renewal`] follows.
     token: [u8; 8],
@@ -133,6 +135,26 @@ struct Lease {
 }
 
 impl Lease {
+    /// At a path that no other process has.
+    pub fn take_new(path: &Path) -> io::Result<Self> {
+        Self::take(path, LAPSES_AFTER, || ())
+    }
+
+    /// Watches the leases that `list` gives, until one is renewed or taken, or all have gone or lapsed.
+    pub fn is_any_renewed<I: Iterator<Item = PathBuf>>(list: impl Fn() -> I) -> bool {
+        let look = || Vec::from_iter(list().flat_map(|path| read_input(&path)));
+        let (first, began) = (look(), Instant::now());
+        while !first.is_empty() && began.elapsed() < LAPSES_AFTER {
+            thread::sleep(LOOK_EVERY);
+            match look() {
+                now if now.is_empty() => break,
+                now if now.iter().any(|it| !first.contains(it)) => return true,
+                _ => {}
+            }
+        }
+        false
+    }
+
     fn take(path: &Path, lapses_after: Duration, on_wait: impl Fn()) -> io::Result<Self> {
         let create = |path: &Path| match no_follow().write(true).create_new(true).open(path) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(None),

@@ -101,10 +101,13 @@ impl Launch {
         found.indexed = None;
         let (folders, indexing) = (self.staging_folders(), found.indexing.take());
         let delete = move || {
-            delete_unused_copies(&folders);
+            let mut are_left = delete_unused_copies(&folders);
             if let Some(indexing) = indexing {
                 _ = indexing.join();
-                delete_unused_copies(&folders);
+                are_left = delete_unused_copies(&folders);
+            }
+            if are_left {
+                logging::notice("this machine's copies stay in the staging folder, which others use too");
             }
         };
         Signals::kept_from_threads(|| thread::spawn(delete));

@@ -15,10 +15,10 @@ use std::{
 use anyhow::Result;
 use reshuffle_corpus::{
     Location, Manifest, RoomKeeper, WorkerRoom, default_staging_root, delete_unused_copies,
-    is_on_a_local_disk, mirror_beside, staging_path, unstage_for_the_worker,
+    mirror_beside, staging_path, unstage_for_the_worker,
 };
 use reshuffle_plan::{DiskLimit, JobSpec};
-use reshuffle_program::{flags::JobFlags, logging, pinning, units::show_bytes};
+use reshuffle_program::{flags::JobFlags, logging, pinning::{self, ManifestPlace}, units::show_bytes};
 use reshuffle_store::{Disk, FolderDisk, MemoryDisk, file_system_of};
 use reshuffle_wire::access::Role;
 use reshuffle_worker::WorkerRecord;
@@ -239,16 +239,21 @@ impl Launch {
     /// was killed while it indexed, and has come back with no sender. Copies that a sender has claimed are left to that one.
     pub(super) fn delete_unerasable_copies(&self, start: &Start) {
         let can_drop = self.args.job.grid.key().is_some();
-        if !can_drop || start.roles.reads_the_corpus() || self.args.manifest.is_some() {
+        let mut folders = self.staging_folders();
+        folders.retain(|it| it.is_dir());
+        if !can_drop || start.roles.reads_the_corpus() || folders.is_empty() {
             return;
         }
-        let mut folders = self.staging_folders();
-        folders.retain(|it| is_on_a_local_disk(it));
         // The worker looks for the manifest in the same places.
         let places = [self.folder.manifest(), self.args.corpus().default_manifest_path()];
         let mut manifests = places.into_iter().flat_map(pinning::at_and_beside);
-        if !folders.is_empty() && !manifests.any(|it| self.args.job.gives(start.job, &it)) {
-            // A withdrawn sender's last write may hold this up.
+        // A path may name a file that only the senders' machines have, or that this one was making.
+        let is_pinned = self.args.manifest.as_ref().is_some_and(|place| match place {
+            ManifestPlace::Path(_) => !place.is_shown_absent(),
+            ManifestPlace::Url(_) => true,
+        });
+        if !is_pinned && !manifests.any(|it| self.args.job.gives(start.job, &it)) {
+            // A withdrawn sender's last write may hold this up, and so may a dead process's lease.
             Signals::kept_from_threads(|| thread::spawn(move || delete_unused_copies(&folders)));
         }
     }

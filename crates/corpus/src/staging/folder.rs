@@ -15,6 +15,7 @@ use rustc_hash::FxHashSet;
 use super::{
     contents,
     room::{self, MirrorRoom, free_bytes},
+    users,
 };
 use crate::{
     CorpusError, Location,
@@ -71,7 +72,7 @@ impl StagingFolder {
 
     /// Keeps its mirrors from being replaced by another job's.
     pub fn note_in_use(&self) {
-        room::note_in_use(&self.path);
+        users::note_in_use(&self.path);
     }
 
     /// Goes by the size. A sender checks each sample's hash as it reads, and never opens a copy that has none.
@@ -230,8 +231,12 @@ impl LockedFolder<'_> {
 
 /// Whether nobody is still writing this unfinished copy, as far as a holder of `lock` can tell.
 fn is_abandoned(path: &Path, lock: &Lock) -> bool {
+    lock.excludes_sharers || has_lain_unchanged(path)
+}
+
+pub(super) fn has_lain_unchanged(path: &Path) -> bool {
     let age = || fs::metadata(path).ok()?.modified().ok()?.elapsed().ok();
-    lock.excludes_sharers || age() >= Some(ABANDONED_AFTER)
+    age() >= Some(ABANDONED_AFTER)
 }
 
 /// Goes only by a name that [`LockedFolder::unfinished_path`] gives, since a user's own folders may lie under `--staging`.

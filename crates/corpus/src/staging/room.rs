@@ -19,6 +19,7 @@ use rustix::fs::{Access, StatVfs, access, fstatvfs};
 use super::{
     contents,
     folder::{COPY_EXTENSION, MIRROR_EXTENSION, StagingFolder, entries, is_unfinished, root_of},
+    users,
 };
 
 /// A disk whose worker is known keeps one byte in so many free. Mirrors are deleted once under half of that is left.
@@ -41,8 +42,6 @@ pub struct WorkerRoom {
 type AskWorker = Box<dyn Fn(&fs::File) -> WorkerRoom + Send + Sync>;
 
 static WORKER: OnceLock<AskWorker> = OnceLock::new();
-/// The staging folders that this process uses, each with a shared lock that shows it to others.
-static IN_USE: Mutex<BTreeMap<PathBuf, fs::File>> = Mutex::new(BTreeMap::new());
 
 /// Lets this process's mirrors take what the worker leaves. Some process on the machine must then keep calling
 /// [`RoomKeeper::make_way`]. The first call counts.
@@ -127,35 +126,28 @@ pub fn unstage_for_the_worker(folders: &[PathBuf]) -> u64 {
 }
 
 /// Deletes all staged copies and mirrors in these folders, which this process has given up, once it writes no more there. A
-/// folder that another process uses is left to that one.
-pub fn delete_unused_copies(folders: &[PathBuf]) {
-    for folder in folders.iter().filter(|it| is_ours(it)) {
-        IN_USE.lock().unwrap().remove(folder);
-        if !fs::File::open(folder).is_ok_and(|it| it.try_lock().is_ok()) {
-            continue;
-        }
-        let _writers_have_ended = StagingFolder::new(folder).await_writers();
-        for path in entries(folder) {
-            let is_staged = path.extension().is_some_and(|it| it == COPY_EXTENSION);
-            if is_staged || is_mirror(&path) || is_unfinished(&path) || contents::subjects(&path).is_some() {
-                _ = fs::remove_file(path);
-            }
+/// folder that another process uses, on any machine, is left to that one. Returns whether there is such a folder.
+pub fn delete_unused_copies(folders: &[PathBuf]) -> bool {
+    let is_a_copy = |path: &PathBuf| {
+        let is_staged = path.extension().is_some_and(|it| it == COPY_EXTENSION);
+        is_staged || is_mirror(path) || is_unfinished(path) || contents::subjects(path).is_some()
+    };
+    let mut is_any_left = false;
+    for folder in folders.iter().filter(|it| it.is_dir() && is_ours(it)) {
+        users::give_up(folder);
+        if users::is_in_use(folder) {
+            is_any_left = true;
+        } else {
+            let _writers_have_ended = StagingFolder::new(folder).await_writers();
+            entries(folder).filter(is_a_copy).for_each(|path| _ = fs::remove_file(path));
         }
     }
+    is_any_left
 }
 
 /// Keeps other processes from deleting the copies in those of these folders that exist, until this one ends or gives them up.
 pub fn claim_copies(folders: &[PathBuf]) {
-    folders.iter().for_each(|folder| note_in_use(folder));
-}
-
-/// Whether every process that uses this folder runs on this machine. A network file system keeps the lock on a folder to the
-/// machine that took it, so a sender on another machine would go unseen.
-pub fn is_on_a_local_disk(folder: &Path) -> bool {
-    // ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs.
-    const LOCAL: [u32; 7] =
-        [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0x0102_1994, 0x794c_7630];
-    rustix::fs::statfs(folder).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)))
+    folders.iter().for_each(|folder| users::note_in_use(folder));
 }
 
 fn staged_copies(folders: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
@@ -170,17 +162,6 @@ fn bytes_on_disk(path: &Path) -> u64 {
 /// Deletes so many bytes of mirrors under `root`, for something that a job cannot do without.
 pub(super) fn make_way(root: &Path, bytes: u64) {
     Mirrors::under(root).delete(bytes);
-}
-
-/// Keeps other jobs from taking the room of this folder's mirrors for their own, until the process ends.
-pub(super) fn note_in_use(folder: &Path) {
-    let mut in_use = IN_USE.lock().unwrap();
-    if !in_use.contains_key(folder)
-        && let Ok(lock) = fs::File::open(folder)
-        && lock.lock_shared().is_ok()
-    {
-        in_use.insert(folder.into(), lock);
-    }
 }
 
 /// Decides which mirrors may be made under one root.
@@ -284,7 +265,7 @@ impl Mirrors {
             if found.is_empty() || !is_ours(&folder) {
                 continue;
             }
-            let is_idle = fs::File::open(&folder).is_ok_and(|it| it.try_lock().is_ok());
+            let is_idle = !users::may_be_in_use(&folder);
             let with_list = |(path, bytes)| Mirror { list: lists.remove(&path), path, bytes };
             if is_idle { &mut all.idle } else { &mut all.in_use }.extend(found.into_iter().map(with_list));
         }

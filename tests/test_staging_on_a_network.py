@@ -1,0 +1,85 @@
+"""Copies in a staging folder whose locks no other machine sees, as on NFS."""
+
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+from cluster import PATIENCE_S, wait_until
+from test_shares import small_disk  # noqa: F401
+from test_store_passes import HOSTS, MEGABYTES, is_from, job  # noqa: F401
+
+pytestmark = pytest.mark.root
+
+WITH_NO_LOCKS = [sys.executable, Path(__file__).with_name("poor_locks.py")]
+
+
+@pytest.fixture
+def share(site):
+    """A file system that is no disk's."""
+    (path := site.folder / "share").mkdir()
+    subprocess.run(["mount", "-t", "ramfs", "-o", "mode=755", "none", path], check=True)
+    yield path
+    subprocess.run(["umount", "--lazy", path], check=True)
+
+
+def copies(staging):
+    return set(staging.glob("*/*.samples"))
+
+
+def start(job, host, staging, *flags, **options):  # noqa: F811
+    return job.start(host, HOSTS.index(host), len(HOSTS), "--readers", 4, "--staging", staging, *flags, **options)
+
+
+def is_for_a_share_of_c(request):
+    return is_from("c", request) and request.path.endswith("/2.jsonl") and "Range" in request.headers
+
+
+@pytest.fixture
+def rows(job):  # noqa: F811
+    job.use_shards("jsonl", [size / 20 for size in MEGABYTES])
+    return job
+
+
+@pytest.mark.parametrize("case", ["no locks", "a manifest of its own"])
+def test_a_machine_that_was_killed_while_it_indexed_keeps_no_copy_that_a_drop_would_miss(rows, share, case):
+    def launch(staging_of, *flags):
+        def start_on(host):
+            if case == "no locks":
+                return start(rows, host, staging_of(host), *flags, prefix=WITH_NO_LOCKS * (host == "c"))
+            return start(rows, host, staging_of(host), *flags, "--manifest", rows.site.folder / f"{host}.m")
+
+        return [*map(start_on, HOSTS)]
+
+    def hold_one_file(request):
+        if is_for_a_share_of_c(request):
+            is_killed.wait(PATIENCE_S)
+
+    is_killed, rows.store.answer = threading.Event(), hold_one_file
+    machines = launch(lambda host: share / host)
+    wait_until(lambda: len(copies(share / "c")) >= 2, "some of its files are staged")
+    for at in 2, 3, 1, 0:
+        machines[at].cut_power()
+    is_killed.set()
+    machines = launch(lambda host: (share if host == "c" else rows.site.folder / "new") / host, "--senders", 1)
+    wait_until(lambda: "worker" in machines[2].nodes(), "it is back")
+    wait_until(lambda: not copies(share / "c"), "its copies are deleted")
+    assert len(copies(rows.site.folder / "new/a")) == len(MEGABYTES)
+
+
+def test_a_sender_that_withdraws_leaves_the_copies_in_a_folder_that_others_use(rows, share):
+    def fail_once_the_rest_are_staged(request):
+        if is_for_a_share_of_c(request):
+            wait_until(lambda: before or len(copies(share)) == len(MEGABYTES) - 1, "the rest are staged")
+            before.update(copies(share))
+            return 403, b"", {}
+        return None
+
+    before, rows.store.answer = set(), fail_once_the_rest_are_staged
+    machines = [start(rows, host, share, prefix=WITH_NO_LOCKS) for host in HOSTS]
+    left = "which others use too"
+    wait_until(lambda: left in machines[2].log.read_text() or before - copies(share), "it has withdrawn")
+    assert before
+    assert before <= copies(share)
