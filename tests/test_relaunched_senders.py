@@ -3,7 +3,6 @@
 import pytest
 
 from launches import finish
-from open_bugs import bug_shows
 from test_shares import small_disk  # noqa: F401
 from test_store_passes import job  # noqa: F401
 
@@ -25,7 +24,7 @@ def test_machines_with_the_same_ranks_stage_nothing_again(job):  # noqa: F811
     assert job.store.bytes <= 0.05 * job.bytes
 
 
-def test_machines_with_other_ranks_stage_nothing_again(job):  # noqa: F811
-    relaunch(job, "adbc")
-    with bug_shows():
-        assert job.store.bytes <= 0.05 * job.bytes
+@pytest.mark.parametrize("hosts", ["adbc", "dcba"])
+def test_machines_with_other_ranks_stage_nothing_again(job, hosts):  # noqa: F811
+    relaunch(job, hosts)
+    assert job.store.bytes <= 0.05 * job.bytes

@@ -5,7 +5,7 @@ import pytest
 
 from cluster import wait_until
 from counted_bucket import SHARD_OF, counted_bucket, random_rows
-from launches import finish, train
+from launches import assert_refused_by_all, finish, train
 from test_automatic_senders import AUTO, have_senders
 from test_shares import small_disk  # noqa: F401
 from test_store_passes import HOSTS, PEERS, RELAY, Job, job  # noqa: F401
@@ -120,3 +120,10 @@ def test_equal_machines_with_under_five_slices_all_get_shares(request, kind):
     equal.train(0)
     assert all(have_senders(equal.machines))
     assert equal.store.bytes <= 1.05 * equal.bytes
+
+
+@pytest.mark.parametrize(("senders", "slices"), [("auto", 1.75), (1, 4.6)])
+def test_staged_rows_that_leave_no_room_for_a_slice_are_refused(rows, senders, slices):
+    rows.write()
+    rows.launch("--senders", senders, slices=slices)
+    assert_refused_by_all(rows.machines, "give a --staging on another disk")

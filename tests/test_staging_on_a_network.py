@@ -43,30 +43,27 @@ def rows(job):  # noqa: F811
     return job
 
 
-@pytest.mark.parametrize("case", ["no locks", "a manifest of its own"])
+@pytest.mark.parametrize("case", ["no locks", "a manifest that only the head has"])
 def test_a_machine_that_was_killed_while_it_indexed_keeps_no_copy_that_a_drop_would_miss(rows, share, case):
-    def launch(staging_of, *flags):
-        def start_on(host):
-            if case == "no locks":
-                return start(rows, host, staging_of(host), *flags, prefix=WITH_NO_LOCKS * (host == "c"))
-            return start(rows, host, staging_of(host), *flags, "--manifest", rows.site.folder / f"{host}.m")
-
-        return [*map(start_on, HOSTS)]
-
     def hold_one_file(request):
         if is_for_a_share_of_c(request):
             is_killed.wait(PATIENCE_S)
 
     is_killed, rows.store.answer = threading.Event(), hold_one_file
-    machines = launch(lambda host: share / host)
+    options = {host: {"prefix": WITH_NO_LOCKS * (host == "c" and case == "no locks")} for host in HOSTS}
+    machines = [start(rows, host, share / host, **options[host]) for host in HOSTS]
     wait_until(lambda: len(copies(share / "c")) >= 2, "some of its files are staged")
     for at in 2, 3, 1, 0:
         machines[at].cut_power()
     is_killed.set()
-    machines = launch(lambda host: (share if host == "c" else rows.site.folder / "new") / host, "--senders", 1)
+    stagings = dict.fromkeys(HOSTS, rows.site.folder / "new") | {"c": share / "c"}
+    flags = dict.fromkeys(HOSTS, ())
+    if case != "no locks":
+        flags = dict.fromkeys(HOSTS, ("--manifest", rows.site.folder / "elsewhere")) | {"a": rows.manifest()}
+    machines = [start(rows, it, stagings[it], "--senders", 1, *flags[it], **options[it]) for it in HOSTS]
     wait_until(lambda: "worker" in machines[2].nodes(), "it is back")
     wait_until(lambda: not copies(share / "c"), "its copies are deleted")
-    assert len(copies(rows.site.folder / "new/a")) == len(MEGABYTES)
+    assert len(copies(stagings["a"])) == len(MEGABYTES)
 
 
 def test_a_sender_that_withdraws_leaves_the_copies_in_a_folder_that_others_use(rows, share):

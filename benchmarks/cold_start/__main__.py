@@ -84,7 +84,7 @@ class Bench:
                     "reshuffle", "index", "s3://tar", "--no-staging", "--manifest", self.root / "manifest"
                 )
 
-    def counts(self) -> dict[str, int]:
+    def counts(self) -> dict[str, float]:
         return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(STORE + COUNTS))
 
     def command(self, loader: str, rank: int, disk: Path) -> list[object]:
@@ -153,6 +153,10 @@ class Bench:
         return {
             "loader": loader,
             "command_s": max(it["started"] for it in trainers) - began,
+            "imported_s": max(it["imported"] for it in trainers) - began,
+            "met_s": max(it["met"] for it in trainers) - began,
+            "store_began_s": store["first_byte_at"] - began,
+            "store_ended_s": store["last_byte_at"] - began,
             "first_batch_s": max(it["first_batch"] for it in trainers) - began,
             "epoch_0_s": ends[0],
             "idle_s": ends[0] - args.train_s,

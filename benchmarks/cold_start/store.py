@@ -22,7 +22,11 @@ COUNTS = "/counts"
 class Store:
     def __init__(self, root: Path) -> None:
         self.root, self.busy_until = root, 0.0
+        self.clear()
+
+    def clear(self) -> None:
         self.requests = self.bytes = 0
+        self.first_byte_at = self.last_byte_at = 0.0
 
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(EOFError, OSError, RuntimeError):
@@ -40,9 +44,9 @@ class Store:
             writer.write(f"HTTP/1.1 {status} -\r\n{text}\r\n{body * (method != 'HEAD')}".encode())
 
         if url.path == COUNTS:
-            reply(200, json.dumps({"requests": self.requests, "bytes": self.bytes}))
-            self.requests = self.bytes = 0
-            return
+            names = ["requests", "bytes", "first_byte_at", "last_byte_at"]
+            reply(200, json.dumps({name: getattr(self, name) for name in names}))
+            return self.clear()
         self.requests += 1
         await asyncio.sleep(DELAY_S)
         if self.busy_until > time.monotonic() + BURST_S:
@@ -74,6 +78,9 @@ class Store:
                 await asyncio.sleep(max(0, due - time.monotonic()))
                 sent = await asyncio.get_running_loop().sendfile(writer.transport, file, offset, count)
                 self.bytes += sent
+                # A machine's probe reads one byte.
+                if sent > 1:
+                    self.first_byte_at, self.last_byte_at = self.first_byte_at or time.time(), time.time()
 
 
 def listing(bucket: Path, prefix: str) -> str:

@@ -47,8 +47,10 @@ def open_loader(job: dict[str, Any]) -> tuple[Any, Iterable[list[Any]]]:
 def main(job: dict[str, Any]) -> None:
     import torch.distributed
 
+    imported = time.time()
     place = {"rank": int(os.environ["RANK"]), "world_size": int(os.environ["WORLD_SIZE"])}
     torch.distributed.init_process_group("gloo", job["rendezvous"], **place)
+    met = time.time()
     (data, loader), first_batch, ends, samples = open_loader(job), None, [], []
     for epoch in range(job["epochs"]):
         if job["loader"] == "reshuffle":
@@ -59,7 +61,7 @@ def main(job: dict[str, Any]) -> None:
             samples[-1] += len(batch)
             time.sleep(len(batch) * job["train_s_a_sample"])
         ends.append(time.time())
-    times = {"started": STARTED, "first_batch": first_batch, "ends": ends, "samples": samples}
+    times = {"started": STARTED, "imported": imported, "met": met, "first_batch": first_batch, "ends": ends, "samples": samples}
     with open(job["result"], "w") as result:
         json.dump(times, result)
     torch.distributed.barrier()

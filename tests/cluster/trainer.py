@@ -1,7 +1,7 @@
 """A trainer that a test directs through `Machine.tell`.
 
-It reads a line at a time: an epoch's number and perhaps its members, to which it answers with what it got,
-or `hello`, to which it answers at once, or `exit CODE`.
+It reads a line at a time: an epoch's number, and perhaps its members and options such as `from_step=3`, to which it
+answers with what it got, or `hello`, to which it answers at once, or `exit CODE`.
 """
 
 import json
@@ -19,8 +19,10 @@ def main() -> None:
         if line.startswith("hello"):
             print("{}", flush=True)
             continue
-        epoch, *members = line.split()
-        part = reshuffle.connect().epoch(int(epoch), PATIENCE_S, members=members or None)
+        epoch, *words = line.split()
+        members = [word for word in words if "=" not in word]
+        options = {name: json.loads(value) for name, value in (it.split("=") for it in words if "=" in it)}
+        part = reshuffle.connect().epoch(int(epoch), PATIENCE_S, members=members or None, **options)
         samples = [(key, bytes(sample).hex()) for key, sample in zip(part.keys, part, strict=True)]
         print(
             json.dumps({"worker": part.worker, "members": list(part.members), "samples": samples}), flush=True

@@ -81,13 +81,13 @@ pub use progress::{IndexProgress, IndexStage};
 pub use selection::{Format, Selection, TokenWindow};
 pub use serving::{open, open_among, stage};
 pub use share_sizes::{ShareSize, ShareSizes};
-pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing, expect_reads};
+pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing};
 pub use source::{
     Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes, store_pace,
     store_requests,
 };
 pub use staging::{
-    Erasure, RoomKeeper, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,
+    Erasure, RoomKeeper, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside, StagingDisk, room_beside_staged_copies,
     room_for_copies, unstage_for_the_worker,
 };
 pub use synthetic::Synthetic;

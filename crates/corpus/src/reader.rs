@@ -133,6 +133,30 @@ impl FileCorpus {
         self.is_in_a_store() && self.bytes() >= LEAST_MIRRORED_BYTES
     }
 
+    pub fn shards_worth_mirrors(&self) -> impl Iterator<Item = &File> {
+        let shards = if self.is_worth_mirrors() { &self.files.tallies[..] } else { &[] };
+        let has_samples = shards.iter().filter(|(_, tally)| tally.count > 0).map(|(file, _)| file);
+        has_samples.filter(|file| self.files.staged_file(&file.path).is_none())
+    }
+
+    /// `file` is as it was indexed.
+    pub fn mirror_if_missing(&self, file: &File, meter: &ProgressMeter) -> Result<(), CorpusError> {
+        if self.staging.mirror_of(file).exists() { Ok(()) } else { self.mirror(file, meter) }
+    }
+
+    /// A mirror is made only while mirrors have room.
+    fn mirror(&self, file: &File, meter: &ProgressMeter) -> Result<(), CorpusError> {
+        let locked = self.staging.lock_shared(self.source.location())?;
+        download_mirror(Input::new(self.patient_source(), file, meter), &locked)?;
+        self.take_up(&file.path, &self.staging.mirror_of(file))
+    }
+
+    /// Reads the file at `path` from the `copy` that has just been made.
+    fn take_up(&self, path: &[u8], copy: &Path) -> Result<(), CorpusError> {
+        self.open_files.forget(path);
+        self.aside.erase_dropped(path, copy)
+    }
+
     /// The paths of the shards of which the staging folder has a copy.
     pub fn files_with_copies(&self) -> impl Iterator<Item = &[u8]> {
         let staged = self.files.staged.iter().filter(|it| it.copy.bytes > 0 && self.staging.holds(&it.copy));
@@ -186,6 +210,10 @@ impl FileSample<'_> {
 
     pub fn is_staged(&self) -> bool {
         self.staged().is_some()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.range.end - self.range.start
     }
 
     pub fn file_bytes(&self) -> u64 {
@@ -268,17 +296,12 @@ impl FileSample<'_> {
         self.corpus.staging.is_kept_erased() && self.hash_by(zeros).is_some_and(is_wrong)
     }
 
-    /// A mirror is made only while mirrors have room.
     pub fn make_copy(&self, meter: &ProgressMeter) -> Result<(), CorpusError> {
-        let FileCorpus { source, files, staging, open_files, .. } = self.corpus;
+        let FileCorpus { source, files, staging, .. } = self.corpus;
+        let Some(staged) = self.staged() else { return self.corpus.mirror(&self.as_indexed(), meter) };
         let locked = staging.lock_shared(source.location())?;
-        if let Some(staged) = self.staged() {
-            restore(&**source, files, vec![staged], &locked, meter)?;
-        } else {
-            download_mirror(Input::new(self.corpus.patient_source(), &self.as_indexed(), meter), &locked)?;
-        }
-        open_files.forget(&self.file.path);
-        self.corpus.aside.erase_dropped(self.path(), &self.copy_path())
+        restore(&**source, files, vec![staged], &locked, meter)?;
+        self.corpus.take_up(self.path(), &self.copy_path())
     }
 
     pub fn delete_copy(&self) {

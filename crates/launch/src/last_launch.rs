@@ -95,6 +95,16 @@ pub struct LastLaunch {
     pub socket: Option<String>,
     /// Its `--manifest` as typed, and empty if it had none. No folder of 0.3.0 says.
     pub pinned: Option<String>,
+    /// What its sender held, if senders shared the corpus.
+    pub share: Option<Share>,
+}
+
+/// A sender's part of the corpus's files.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    pub number: usize,
+    /// How many there are.
+    pub of: usize,
 }
 
 impl LastLaunch {
@@ -123,6 +133,7 @@ impl LastLaunch {
             given_up: Vec::new(),
             socket: None,
             pinned: None,
+            share: None,
         }
     }
 

@@ -155,7 +155,7 @@ impl Launch {
                 self.note_a_new_job(start.job)?;
             }
             self.delete_unerasable_copies(&start);
-            self.make_room_for_the_worker(&need, &start);
+            self.make_room_for_the_worker(&need, &start)?;
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
@@ -262,6 +262,7 @@ impl Launch {
             follows,
             given_up,
             socket: self.folder.socket.file_name().map(|name| name.to_string_lossy().into_owned()),
+            share: start.share,
             pinned: Some(self.args.typed_manifest()),
             ..LastLaunch::new(id, job, worker, members)
         }

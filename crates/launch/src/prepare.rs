@@ -591,12 +591,10 @@ impl Launch {
     /// The senders among which this machine's indexing is divided, if there are several.
     fn sharing(
         &self,
-        Preparation { roles, senders, .. }: &Preparation,
+        Preparation { roles, senders, share, .. }: &Preparation,
         meeting: &Meeting,
     ) -> Result<Option<Sharing>> {
-        let own = roles
-            .number_of(NodeKind::Sender)
-            .filter(|&number| number < senders.len())
+        let own = share.map(|it| it.number).filter(|&number| number < senders.len())
             .zip(meeting.share.as_ref());
         if senders.is_empty() || roles.has(NodeKind::Sender) && own.is_none() {
             return Ok(None);

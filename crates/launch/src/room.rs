@@ -12,10 +12,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use reshuffle_corpus::{
     Location, Manifest, RoomKeeper, WorkerRoom, default_staging_root, delete_unused_copies,
-    mirror_beside, staging_path, unstage_for_the_worker,
+    mirror_beside, room_beside_staged_copies, staging_path, unstage_for_the_worker,
 };
 use reshuffle_plan::{DiskLimit, JobSpec};
 use reshuffle_program::{flags::JobFlags, logging, pinning::{self, ManifestPlace}, units::show_bytes};
@@ -219,7 +219,7 @@ impl Launch {
     }
 
     /// Frees the room before the worker starts. Indexing could not know how much that is. Warns if mirrors are left with too little.
-    pub(super) fn make_room_for_the_worker(&self, need: &WorkerNeed, start: &Start) {
+    pub(super) fn make_room_for_the_worker(&self, need: &WorkerNeed, start: &Start) -> Result<()> {
         let manifest =
             Manifest::open(&self.folder.manifest()).ok().filter(|_| start.roles.reads_the_corpus());
         let spec = manifest.as_ref().map(|it| self.args.job.resuming(Some(start.job.scheme)).spec(it));
@@ -231,8 +231,31 @@ impl Launch {
             self.unstage(need, start);
         }
         if let Some((manifest, spec)) = manifest.zip(spec) {
+            self.check_a_slice_fits(need, start, &spec)?;
             self.warn_of_reads_from_the_store(start, &manifest, &spec);
         }
+        Ok(())
+    }
+
+    /// Fails if the sender's staged copies keep the worker from holding a slice. Neither could give way, so the job would wait
+    /// for ever.
+    fn check_a_slice_fits(&self, need: &WorkerNeed, start: &Start, spec: &JobSpec) -> Result<()> {
+        let folders = self.staging_folders();
+        let Some(room) = room_beside_staged_copies(&folders).filter(|it| need.worker.is_on(&it.disk)) else {
+            return Ok(());
+        };
+        let parts = u64::from(start.members.count()) * u64::from(spec.rounds());
+        let slice_bytes = spec.epoch_bytes().min(spec.sizes.bytes()) / parts;
+        let is_in_the_way = (room.bytes..=room.bytes + room.staged_bytes).contains(&slice_bytes);
+        ensure!(
+            !(start.roles.has(NodeKind::Sender) && room.staged_bytes > 0 && is_in_the_way),
+            "the worker needs at least {} for its slice, but the sender's staged copies take {} of that disk and leave \
+             {}; give a --staging on another disk, or use larger disks or more machines",
+            show_bytes(slice_bytes),
+            show_bytes(room.staged_bytes),
+            show_bytes(room.bytes)
+        );
+        Ok(())
     }
 
     /// Deletes the corpus's copies if this machine has no manifest by which to erase dropped samples in them. That is so if it

@@ -12,18 +12,21 @@ use super::{
 impl Launch {
     /// Each sender's machine speaks for its own share, since only it knows its disk.
     pub(super) fn warn_of_reads_from_the_store(&self, start: &Start, manifest: &Manifest, spec: &JobSpec) {
-        let Some(number) = start.roles.number_of(NodeKind::Sender) else { return };
+        if !start.roles.has(NodeKind::Sender) {
+            return;
+        }
         let has_peers = self.args.job.transport == Transport::Peers;
         let holds_all =
             Budget::holds_whole_corpus(self.args.worker.disk_limit(), spec, start.members.count());
-        if holds_all || has_peers && spec.rounds() == 1 {
+        if holds_all || has_peers && spec.delivers_all_at_once() {
             return;
         }
         let corpus = self.args.corpus().selecting_as(manifest).staged_by_default_in(default_staging_root());
-        let place = if number < start.senders.len() { (number, start.senders.len()) } else { (0, 1) };
+        let place = start.share.map_or((0, 1), |it| (it.number, it.of));
         let Unmirrored { in_shards, loose } =
             Unmirrored::of(&corpus.location, manifest, &corpus.staging_path(), place);
         let other_way = match (has_peers, spec.rounds()) {
+            (true, 1) => "read every source whole in each epoch",
             (true, _) => "leave out --rounds",
             (false, 1) => "use --transport peers",
             (false, _) => "use --transport peers without --rounds",

@@ -58,7 +58,7 @@ impl Launch {
     pub(super) fn survey_by(&self, manifest: &Manifest) -> Survey {
         let (spec, fewest) = (self.args.job.spec(manifest), self.worker_limits().fewest(u32::MAX));
         let shares = ShareSizes::of_manifest(&self.args.location(), manifest, self.settings().most_senders());
-        let reads_once = self.args.job.transport == Transport::Peers && spec.rounds() == 1;
+        let reads_once = self.args.job.transport == Transport::Peers && spec.delivers_all_at_once();
         Survey {
             shares: if reads_once { shares.without_mirrors() } else { shares },
             job: JobSize::of(&spec, fewest),

@@ -88,6 +88,11 @@ impl JobSpec {
         sources.map(|it| Weight::ONE.millionths().div_ceil(it.weight.millionths()).into()).max().unwrap_or(1)
     }
 
+    /// Whether one delivery brings every sample to some worker.
+    pub fn delivers_all_at_once(&self) -> bool {
+        self.rounds() == 1 && self.epochs_a_pass() == 1
+    }
+
     /// What trainers read in an average epoch.
     pub fn epoch_bytes(&self) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.bytes() };

@@ -32,6 +32,9 @@ pub trait Corpus: Send + Sync {
     /// From now on, zeros in this machine's copy of the sample are no damage, and a new copy gets them too.
     fn note_dropped(&self, _sample: SampleId) {}
 
+    /// Says how it will be read from now on, which decides whether copies of a store's files are made.
+    fn expect_reads(&self, _demand: Demand) {}
+
     /// How many threads are worth keeping in [`read_at`](Self::read_at).
     fn useful_concurrency(&self) -> usize;
 
@@ -58,8 +61,12 @@ pub enum Demand {
     Few,
     /// Enough that a read should wait until its whole file has been copied.
     Most,
-    /// As much, but trainers are reading already. Files are copied while the store serves single samples.
+    /// As much, but trainers are reading already. The store serves a few single samples while files are copied.
     MostAtOnce,
+    /// [`Self::Most`] of the sources that were added to the job, and few of the rest.
+    MostOfAdditions,
+    /// All of it, once trainers have said for which epoch. Files are copied until then.
+    AllSoon,
 }
 
 /// Reads one sample.

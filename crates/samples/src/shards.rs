@@ -14,6 +14,8 @@ pub struct Shard {
     pub holder: Option<u32>,
     /// This sender can read it from a disk of its own.
     pub has_copy: bool,
+    /// This sender is making a copy, for which its ranges will wait.
+    pub is_being_copied: bool,
 }
 
 /// The unverified bytes of each sample that was asked for, in order, up to the first error.

@@ -2,22 +2,28 @@
 
 use reshuffle_plan::{JobSpec, Stream};
 use reshuffle_samples::Demand;
-use reshuffle_wire::control::Goal;
+use reshuffle_wire::{control::Goal, file_order::RANGE_BYTES};
 
 /// Workers may fetch from a sender that has only just joined.
 pub fn before_a_goal(spec: &JobSpec, has_peers: bool) -> Demand {
-    if has_peers && spec.rounds() == 1 { Demand::Few } else { Demand::Most }
+    if has_peers && spec.delivers_all_at_once() { Demand::Few } else { Demand::Most }
 }
 
 pub fn of(goal: &Goal, spec: &JobSpec, has_peers: bool) -> Demand {
-    // Once workers pass samples on, only rounds send senders back to the corpus.
-    let is_last_pass = has_peers && spec.rounds() == 1;
-    match (is_last_pass, goal.early_start.is_some()) {
+    let most = if goal.early_start.is_some() { Demand::MostAtOnce } else { Demand::Most };
+    // Once workers that pass samples on hold the whole corpus, senders need it no more.
+    if !has_peers || !spec.delivers_all_at_once() {
+        return most;
+    }
+    let are_small = spec.sizes.bytes() / spec.sizes.samples().max(1) < RANGE_BYTES / 2;
+    let mut sources = spec.grid.iter().flat_map(|grid| &grid.sources);
+    match goal.stream {
+        // Disks are empty, and the next epoch will fetch what this one leaves out.
+        Stream::Rest if are_small => most,
+        Stream::Exchange if are_small && sources.any(|it| it.added_at == Some(goal.epoch)) => Demand::MostOfAdditions,
+        Stream::Rest | Stream::Exchange => Demand::Few,
         // An early start cannot wait for copies, and to make them beside it would read the store twice.
-        (true, true) => Demand::Few,
-        (true, false) if goal.by_files.is_some() => Demand::Few,
-        (true, false) if matches!(goal.stream, Stream::Exchange | Stream::Rest) => Demand::Few,
-        (false, true) => Demand::MostAtOnce,
-        (_, false) => Demand::Most,
+        _ if goal.by_files.is_some() || goal.early_start.is_some() => Demand::Few,
+        _ => Demand::Most,
     }
 }

@@ -114,7 +114,7 @@ pub struct Sender {
     /// Absent until a master has welcomed this sender.
     spec: Option<JobSpec>,
     on_goal: OnGoal,
-    on_demand: fn(Demand),
+    on_demand: Box<dyn Fn(Demand)>,
     has_peers: bool,
     on_welcome: OnWelcome,
     eraser: Eraser,
@@ -161,7 +161,7 @@ impl Sender {
             spec: None,
             is_lossless: false,
             on_goal: Box::new(|_, _| ()),
-            on_demand: drop,
+            on_demand: Box::new(drop),
             has_peers: false,
             on_welcome: Box::new(|_, _| ()),
             eraser: Box::new(|_, serial| ErasureReport { serial, problem: None }),
@@ -196,8 +196,8 @@ impl Sender {
     }
 
     /// Has it say before each goal how much of the corpus that reads one sample at a time.
-    pub fn telling_of_demand(self, on_demand: fn(Demand)) -> Self {
-        Self { on_demand, ..self }
+    pub fn telling_of_demand(self, on_demand: impl Fn(Demand) + 'static) -> Self {
+        Self { on_demand: Box::new(on_demand), ..self }
     }
 
     /// For a sender that may have staged copies.
@@ -280,11 +280,16 @@ impl Sender {
                 (self.wanted_manifest, self.jobs_paths) = (Some(corpus), paths);
                 out.fail(line);
             }
+            Order::CopyAhead => {
+                (self.on_demand)(Demand::AllSoon);
+                self.surveyor.awaits_copies = true;
+                self.surveyor.look_again();
+            }
             Order::StartGoal { mut goal, members, serial } => {
                 let Some(spec) = self.spec.as_ref().filter(|_| goal.is_reachable()) else { return };
                 (self.on_goal)(spec, Some(serial));
                 (self.on_demand)(demand::of(&goal, spec, self.has_peers));
-                self.goal_serial = serial;
+                (self.goal_serial, self.surveyor.awaits_copies) = (serial, false);
                 self.read_errors.set_dropped(spec.grid.iter().flat_map(|grid| grid.dropped()));
                 let spec = &*spec.as_of(serial);
                 let needed_bytes = spec.sender_memory_bytes(members.count(), goal.stream);
@@ -358,7 +363,7 @@ impl Sender {
                     }
                     self.stream.planned(*task, self.transport.mtu(), self.is_lossless)
                 }
-                Task::Survey(task) => self.surveyor.finish(*task),
+                Task::Survey(task) => self.surveyor.finish(now, *task),
                 Task::Encode(batch) => self.collect_batch(now, batch, out),
                 Task::Parity(task) => self.repairs.made_parity(*task, &mut *self.transport, out),
                 Task::CheckLabels(task) => self.labels.finish(*task, &mut *self.transport, out),

@@ -175,6 +175,7 @@ impl ShardedCorpus for StoredCorpus {
             bytes,
             holder: Some((index % self.store.senders) as u32),
             has_copy: self.has_copy(index),
+            is_being_copied: false,
         };
         self.store.shards.iter().enumerate().map(shard).collect()
     }

@@ -556,6 +556,9 @@ pub enum Order {
         #[serde(default)]
         paths: Option<CorpusPaths>,
     },
+    /// To a sender: the workers' disks are empty, so any goal will need all of the corpus. Until one comes, it may copy its
+    /// share from a store.
+    CopyAhead,
 }
 
 /// The job's record and goal, as a worker is told them.

@@ -13,11 +13,11 @@ use std::{
 };
 
 use anyhow::Result;
-use reshuffle_corpus::{Joined, Member};
+use reshuffle_corpus::{Joined, Member, Sharing};
 use reshuffle_plan::{JobSpec, Label, SampleId, VALIDATION_IDS_WITH_READERS};
-use reshuffle_program::{eraser, job_corpus::JobManifests};
+use reshuffle_program::{corpus::CorpusSpec, eraser, job_corpus::JobManifests};
 use reshuffle_samples::{
-    Corpus, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus, open_by_label,
+    Corpus, Demand, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus, open_by_label,
 };
 use reshuffle_sender::{OnGoal, OnWelcome};
 use reshuffle_wire::erasure::Eraser;
@@ -45,11 +45,19 @@ struct State {
     objection: Option<String>,
     /// Sorted. To read one would look like damage, and stage it again.
     erased: Vec<SampleId>,
+    /// The members of `corpus` that were added to the job.
+    added: Vec<Arc<dyn Corpus>>,
+    demand: Demand,
 }
 
 impl State {
     fn tell_the_corpus_of_drops(&self) {
         self.erased.iter().filter(|it| it.0 < self.samples).for_each(|&it| self.corpus.note_dropped(it));
+    }
+
+    fn tell_additions_of_the_demand(&self) {
+        let demand = if self.demand == Demand::MostOfAdditions { Demand::Most } else { self.demand };
+        self.added.iter().for_each(|corpus| corpus.expect_reads(demand));
     }
 
     fn is_open(&self, sample: SampleId) -> bool {
@@ -62,12 +70,12 @@ impl ChangingCorpus {
     pub fn start(
         first: Arc<dyn Corpus>,
         manifests: JobManifests,
-        staging_root: Option<PathBuf>,
+        CorpusSpec { staging_root, sharing, .. }: &CorpusSpec,
     ) -> (Arc<Self>, OnGoal, Eraser) {
         let (sizes, samples) = (manifests.first().sizes().clone(), manifests.first().sizes().samples());
         let corpus = Joined::new(first.digest(), vec![Member { name: None, sizes, corpus: first.clone() }]);
         let state =
-            State { corpus: Arc::new(corpus), samples, problem: None, objection: None, erased: Vec::new() };
+            State { corpus: Arc::new(corpus), samples, problem: None, objection: None, erased: Vec::new(), added: Vec::new(), demand: Demand::Few };
         let (state, (tell, goals)) = (RwLock::new(state.into()), mpsc::channel());
         let shared = Arc::new(Self { first, first_samples: samples, has_changed: false.into(), state });
         let of_the_eraser = JobManifests::new(manifests.first().clone(), None, manifests.pinned().cloned());
@@ -78,7 +86,8 @@ impl ChangingCorpus {
             corpus.update(|state| state.erased = erased.into());
             corpus.state().tell_the_corpus_of_drops();
         });
-        let follower = Follower { shared: shared.clone(), manifests, staging_root, open: Vec::new() };
+        let (staging_root, sharing) = (staging_root.clone(), sharing.clone());
+        let follower = Follower { shared: shared.clone(), manifests, staging_root, sharing, open: Vec::new() };
         let span = tracing::Span::current();
         thread::spawn(move || span.in_scope(|| follower.run(&goals)));
         let corpus = shared.clone();
@@ -173,6 +182,14 @@ impl Corpus for ChangingCorpus {
             .unwrap_or_else(|| self.with_the_corpus(label.sample, |corpus| corpus.changed(label)))
     }
 
+    fn expect_reads(&self, demand: Demand) {
+        self.first.expect_reads(demand);
+        self.update(|state| {
+            state.demand = demand;
+            state.tell_additions_of_the_demand();
+        });
+    }
+
     fn useful_concurrency(&self) -> usize {
         self.first.useful_concurrency()
     }
@@ -218,6 +235,7 @@ struct Follower {
     shared: Arc<ChangingCorpus>,
     manifests: JobManifests,
     staging_root: Option<PathBuf>,
+    sharing: Option<Sharing>,
     /// The names and digests of the added sources that are open.
     open: Vec<(String, [u8; 32])>,
 }
@@ -253,12 +271,16 @@ impl Follower {
             vec![Member { name: None, sizes: first.sizes().clone(), corpus: self.shared.first.clone() }];
         for source in added {
             let (manifest, staging) = (&source.manifest, source.staging_path(self.staging_root.clone()));
-            let corpus = reshuffle_corpus::open(&source.corpus.location, manifest.clone(), &staging)?;
+            let corpus = reshuffle_corpus::open_among(self.sharing.as_ref(), &source.corpus.location, manifest.clone(), &staging)?;
             members.push(Member { name: Some(source.name.clone()), sizes: manifest.sizes().clone(), corpus });
         }
         let samples = members.iter().map(|member| member.sizes.samples()).sum();
+        let added = Vec::from_iter(members[1..].iter().map(|member| member.corpus.clone()));
         let corpus = Arc::new(Joined::new(first.digest(), members));
-        self.shared.update(|state| (state.corpus, state.samples) = (corpus, samples));
+        self.shared.update(|state| {
+            (state.corpus, state.samples, state.added) = (corpus, samples, added);
+            state.tell_additions_of_the_demand();
+        });
         self.shared.state().tell_the_corpus_of_drops();
         self.open = wanted;
         let places = [self.manifests.own_place()].into_iter().chain(self.manifests.pinned().cloned());

@@ -71,10 +71,9 @@ pub fn run(args: SenderSettings) -> Result<()> {
         outcome => outcome?,
     }
     let sizes = manifest.sizes().clone();
-    let on_demand = if manifest.is_too_sparse_for_mirrors() { drop } else { reshuffle_corpus::expect_reads };
     let reader = shared.map_or_else(open, Ok)?;
     let manifests = JobManifests::new(manifest, Some(corpus.location.clone()), args.corpus.pinned()?);
-    let (reader, on_goal, eraser) = ChangingCorpus::start(reader, manifests, corpus.staging_root.clone());
+    let (reader, on_goal, eraser) = ChangingCorpus::start(reader, manifests, &corpus);
 
     let threads = args.threads.map_or(reader.useful_concurrency(), |threads| threads.get().into());
     let secret = network.security().voucher_secret();
@@ -92,7 +91,10 @@ pub fn run(args: SenderSettings) -> Result<()> {
     let mut sender = Sender::new(config, Box::new(pool))
         .surveying(reader.clone())
         .erasing(eraser)
-        .telling_of_demand(on_demand)
+        .telling_of_demand({
+            let reader = reader.clone();
+            move |demand| reader.expect_reads(demand)
+        })
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
     sender.call_on_goal(on_goal);
     if let Some(manifest) = args.corpus.pinned()?.filter(|_| !args.corpus.is_supervised()) {

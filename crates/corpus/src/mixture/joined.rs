@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use reshuffle_plan::{Label, SampleId, SizeProfile};
-use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader, ShardedCorpus};
+use reshuffle_samples::{Corpus, Demand, ReadError, Reads, RemoteCorpus, SampleReader, ShardedCorpus};
 
 use super::joined_shards::JoinedShards;
 use crate::{
@@ -86,6 +86,10 @@ impl Corpus for Joined {
         if let Ok((member, own_id)) = self.locate(sample) {
             self.members[member].corpus.note_dropped(own_id);
         }
+    }
+
+    fn expect_reads(&self, demand: Demand) {
+        self.members.iter().for_each(|member| member.corpus.expect_reads(demand));
     }
 
     fn useful_concurrency(&self) -> usize {

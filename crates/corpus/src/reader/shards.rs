@@ -1,6 +1,6 @@
 //! A corpus of files as its shards, for a sender that reads it in file order.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -8,33 +8,34 @@ use reshuffle_plan::SampleId;
 use reshuffle_samples::{RangeReads, ReadError, Shard, ShardedCorpus};
 use rustc_hash::FxHashSet;
 
-use super::FileCorpus;
+use super::{FileCorpus, FileSample};
 use crate::{
     CorpusError,
     formats::try_to_join,
     manifest::{Entry, batches_of_ids},
-    sharing::Deal,
+    sharing::{Deal, SharedCorpus},
     source::File,
 };
 
 /// Two samples are read in one request unless more than this lies between them. So a sparse choice of samples reads
 /// little that is unwanted, and a request saves at least this much.
 const LONGEST_GAP_BYTES: u64 = 256 << 10;
+const LOOK_FOR_A_MIRROR_EVERY: Duration = Duration::from_millis(10);
 
+#[derive(Clone)]
 struct FileShards {
     corpus: Arc<FileCorpus>,
-    place_among_holders: Option<(u32, u32)>,
+    /// Absent if this sender neither makes mirrors nor shares the corpus.
+    shared: Option<Arc<SharedCorpus>>,
 }
 
 impl FileCorpus {
     /// Absent if each file has only a few samples, or if every sender reads all of them from a folder anyway.
-    pub fn shards(
-        self: Arc<Self>,
-        place_among_holders: Option<(u32, u32)>,
-    ) -> Option<Arc<dyn ShardedCorpus>> {
+    pub fn shards(self: Arc<Self>, shared: Option<Arc<SharedCorpus>>) -> Option<Arc<dyn ShardedCorpus>> {
+        let place_among_holders = shared.as_ref().and_then(|it| it.place());
         let shares_copies = place_among_holders.is_some_and(|it| it.1 > 1) && !self.files.staged.is_empty();
         let gains = !self.files.tallies.is_empty() && (self.is_in_a_store() || shares_copies);
-        gains.then(|| Arc::new(FileShards { corpus: self, place_among_holders }) as _)
+        gains.then(|| Arc::new(FileShards { corpus: self, shared }) as _)
     }
 }
 
@@ -44,7 +45,7 @@ impl ShardedCorpus for FileShards {
     }
 
     fn place_among_holders(&self) -> Option<(u32, u32)> {
-        self.place_among_holders
+        self.shared.as_ref()?.place()
     }
 
     fn shard_count(&self) -> usize {
@@ -53,8 +54,11 @@ impl ShardedCorpus for FileShards {
 
     fn shards(&self) -> Vec<Shard> {
         let (corpus, files) = (&self.corpus, &self.corpus.files);
+        // These are looked at first, or a mirror that is finished meanwhile would be in neither set.
+        let is_coming = |path: &&[u8]| self.shared.as_ref().is_some_and(|it| it.is_copying(path));
+        let coming = FxHashSet::from_iter(corpus.shards_worth_mirrors().map(|it| &it.path[..]).filter(is_coming));
         let copied = FxHashSet::from_iter(corpus.files_with_copies());
-        let deal = self.place_among_holders.map(|(_, holders)| Deal::of_indexed(files, holders as usize));
+        let deal = self.place_among_holders().map(|(_, holders)| Deal::of_indexed(files, holders as usize));
         let shard = |file: &File, samples: u64| {
             let staged = files.staged_file(&file.path);
             let holder = deal.as_ref().and_then(|deal| deal.holder(&file.path, |_| true));
@@ -62,6 +66,7 @@ impl ShardedCorpus for FileShards {
                 bytes: if samples == 0 { 0 } else { staged.map_or(file.stamp.bytes, |it| it.copy.bytes) },
                 holder: holder.map(|holder| holder as u32),
                 has_copy: copied.contains(&file.path[..]) || (staged.is_none() && !corpus.is_in_a_store()),
+                is_being_copied: coming.contains(&file.path[..]),
             }
         };
         files.tallies.iter().map(|(file, tally)| shard(file, tally.count)).collect()
@@ -84,11 +89,43 @@ impl ShardedCorpus for FileShards {
     }
 
     fn is_only_in_a_store(&self, sample: SampleId) -> bool {
+        let is_anothers = |found: &FileSample| self.shared.as_ref().is_some_and(|it| it.is_left_to_its_holder(found));
         self.corpus.is_in_a_store()
-            && self.corpus.find(sample).is_ok_and(|(_, it)| !it.is_staged() && !it.has_copy())
+            && self.corpus.find(sample).is_ok_and(|(_, it)| !it.is_staged() && !it.has_copy() && !is_anothers(&it))
     }
 
     fn read_in_ranges(&self, samples: &[SampleId], done: Box<dyn FnOnce(RangeReads) + Send>) {
+        let may_be_mirrored = |(shared, &first): (&Arc<SharedCorpus>, _)| {
+            self.corpus.find(first).is_ok_and(|(_, it)| {
+                shared.want_mirror(&it, first) || it.has_copy()
+            })
+        };
+        if !self.shared.as_ref().zip(samples.first()).is_some_and(may_be_mirrored) {
+            return self.read_from_the_store(samples, done);
+        }
+        let (shards, samples) = (self.clone(), samples.to_vec());
+        thread::spawn(move || match shards.read_from_the_mirror(&samples) {
+            Some(reads) => done(reads),
+            None => shards.read_from_the_store(&samples, done),
+        });
+    }
+}
+
+impl FileShards {
+    /// Waits for as long as the mirror is on its way. `None` if it then lacks any of the samples.
+    fn read_from_the_mirror(&self, samples: &[SampleId]) -> Option<RangeReads> {
+        let read = |&sample: &SampleId| {
+            let (_, found) = self.corpus.find(sample).ok()?;
+            while !found.has_copy() && self.shared.as_ref()?.is_copying(found.path()) {
+                thread::sleep(LOOK_FOR_A_MIRROR_EVERY);
+            }
+            let mut bytes = vec![0; found.bytes() as usize];
+            found.read_copy(0, &mut bytes).then(|| Ok(bytes.into()))
+        };
+        samples.iter().map(read).collect()
+    }
+
+    fn read_from_the_store(&self, samples: &[SampleId], done: Box<dyn FnOnce(RangeReads) + Send>) {
         // Each request comes with the place of each of its samples in the answer.
         let (mut requests, mut places) = (Vec::<Result<(File, Range<u64>), _>>::new(), Vec::<Vec<_>>::new());
         for &sample in samples {

@@ -30,6 +30,6 @@ mod view;
 pub use deal::Deal;
 pub use gathering::Gathering;
 pub use link::{Duplex, Guard};
-pub use reader::{expect_reads, read_alone};
+pub use reader::{SharedCorpus, read_alone};
 pub use server::ShareServer;
 pub use view::Sharing;

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     io,
     ops::Range,
-    sync::{Arc, Mutex, RwLock},
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -18,9 +18,13 @@ use super::{
     Deal, Sharing,
     link::{Hello, Link, Piece, Request, Supply},
     peers::Peer,
-    shelf::Shelf,
+    shelf::{Shelf, calls_for_mirrors},
 };
-use crate::reader::{FileCorpus, FileSample, local_concurrency};
+use crate::{
+    reader::{FileCorpus, FileSample, local_concurrency},
+    source::File,
+    store_bytes,
+};
 
 /// A read that has waited so long for a copy fails for now, so that the job can say what it waits for. That is
 /// before the sender would take it for a hang.
@@ -28,13 +32,10 @@ const REPORT_AFTER: Duration = Duration::from_secs(25);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A sender that had none of the loose objects that it was asked for is spared so long.
 const NO_MIRRORS_FOR: Duration = Duration::from_secs(5);
-
-static DEMAND: RwLock<Demand> = RwLock::new(Demand::Few);
-
-/// Says how this process will read its corpora from now on, which decides whether missing mirrors are made.
-pub fn expect_reads(demand: Demand) {
-    *DEMAND.write().unwrap() = demand;
-}
+/// While trainers wait for mirrors, one byte in so many of the corpus may be read from the store a second time. One more may
+/// for every so many that arrive, so that no step waits for the whole download.
+const BYTES_AN_EARLY_BYTE: u64 = 16;
+const ARRIVALS_AN_EARLY_BYTE: u64 = 64;
 
 /// Reads for a sender that holds all files itself.
 pub fn read_alone(corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
@@ -43,7 +44,7 @@ pub fn read_alone(corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
     }
     let (deal, peers, lacked_mirrors_at) =
         (Deal::of_indexed(corpus.files(), 1), Vec::new(), vec![None].into());
-    let others = Others { deal, own: 0, has_others_copies: false, peers, lacked_mirrors_at };
+    let others = Others { deal, own: 0, has_others_copies: false, peers, lacked_mirrors_at, early_bytes: 0.into() };
     let has_all_copies = corpus.needs_no_other_copies();
     Arc::new(SharedCorpus {
         shelf: Shelf::new(corpus, Arc::default()),
@@ -69,12 +70,12 @@ impl Sharing {
         let deal = Deal::of_indexed(corpus.files(), peers.len());
         let has_others_copies =
             has_all_copies || corpus.files_with_copies().any(|path| !self.is_own(&deal, path));
-        let others = Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at };
+        let others = Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at, early_bytes: 0.into() };
         Arc::new(SharedCorpus { shelf, place, others: Some(others), has_all_copies })
     }
 }
 
-struct SharedCorpus {
+pub struct SharedCorpus {
     shelf: Arc<Shelf>,
     /// This sender's number, and how many there are. Absent if it is alone.
     place: Option<(u32, u32)>,
@@ -92,6 +93,8 @@ struct Others {
     /// Empty for a sender that is alone.
     peers: Vec<Arc<Peer>>,
     lacked_mirrors_at: Mutex<Vec<Option<Instant>>>,
+    /// What was read from the store though its mirror was on its way.
+    early_bytes: Mutex<u64>,
 }
 
 /// A piece on its way.
@@ -129,7 +132,7 @@ impl Others {
             it.sample.prefetch_copy(it.piece.offset..it.piece.offset + it.piece.bytes);
         }
         while wanted.iter().any(Wanted::is_open) {
-            let (mut by_holder, demand) = (BTreeMap::<_, Vec<_>>::new(), *DEMAND.read().unwrap());
+            let (mut by_holder, demand) = (BTreeMap::<_, Vec<_>>::new(), shelf.demand());
             for it in wanted.iter_mut().filter(|it| it.is_open()) {
                 if let Some(holder) = self.read_here(shelf, it, demand) {
                     by_holder.entry(holder).or_default().push(it);
@@ -137,8 +140,7 @@ impl Others {
             }
             self.ask(by_holder, demand);
             if demand == Demand::MostAtOnce {
-                let awaits_a_mirror = |it: &&mut Wanted| it.is_open() && !it.sample.is_staged();
-                wanted.iter_mut().filter(awaits_a_mirror).for_each(|it| it.state = State::ReadStorage);
+                self.read_early(&shelf.corpus, wanted);
             }
             let mut open = wanted.iter_mut().filter(|it| it.is_open()).peekable();
             if began.elapsed() >= REPORT_AFTER {
@@ -148,6 +150,19 @@ impl Others {
                 });
             } else if open.peek().is_some() && std::mem::replace(&mut has_tried_twice, true) {
                 thread::sleep(ASK_AGAIN_AFTER);
+            }
+        }
+    }
+
+    /// Leaves the pieces that wait for mirrors to the storage, in order, as far as the budget for that goes.
+    fn read_early(&self, corpus: &FileCorpus, wanted: &mut [Wanted]) {
+        let own_bytes = corpus.bytes() / self.peers.len().max(1) as u64;
+        let budget = own_bytes / BYTES_AN_EARLY_BYTE + store_bytes() / ARRIVALS_AN_EARLY_BYTE;
+        let mut spent = self.early_bytes.lock().unwrap();
+        // A batch leaves only when it is whole, so it is not cut short.
+        if *spent < budget {
+            for it in wanted.iter_mut().filter(|it| it.is_open() && !it.sample.is_staged()) {
+                (it.state, *spent) = (State::ReadStorage, *spent + it.piece.bytes);
             }
         }
     }
@@ -182,7 +197,7 @@ impl Others {
 
     /// All requests leave before the first answer is awaited, so the holders read side by side.
     fn ask(&self, by_holder: BTreeMap<usize, Vec<&mut Wanted>>, demand: Demand) {
-        let request = if demand == Demand::Few { Request::ReadFew } else { Request::Read };
+        let request = if calls_for_mirrors(demand) { Request::Read } else { Request::ReadFew };
         let send = |(holder, wanted): (usize, Vec<_>)| {
             let pieces = Vec::from_iter(wanted.iter().map(|it: &&mut Wanted| it.piece));
             let link = self.peers[holder].take_idle();
@@ -262,6 +277,29 @@ impl SampleReader for SharedSample<'_> {
     }
 }
 
+impl SharedCorpus {
+    /// This sender's number, and how many there are. Absent if it is alone.
+    pub fn place(&self) -> Option<(u32, u32)> {
+        self.place
+    }
+
+    pub fn is_copying(&self, path: &[u8]) -> bool {
+        self.shelf.is_coming(path)
+    }
+
+    /// Whether another sender is to mirror the sample's file, so that a range of it would read the store twice.
+    pub fn is_left_to_its_holder(&self, sample: &FileSample) -> bool {
+        let is_anothers = self.others.as_ref().is_some_and(|it| it.holder_of(sample) != it.own);
+        is_anothers && calls_for_mirrors(self.shelf.demand()) && self.shelf.corpus.is_worth_mirrors()
+    }
+
+    /// Has the sample's file mirrored, if the demand calls for that. Returns whether a mirror is on its way.
+    pub fn want_mirror(&self, sample: &FileSample, id: SampleId) -> bool {
+        _ = self.shelf.want(sample, Piece { sample: id, offset: 0, bytes: sample.bytes() }, self.shelf.demand());
+        self.is_copying(sample.path())
+    }
+}
+
 impl Corpus for SharedCorpus {
     fn digest(&self) -> [u8; 32] {
         self.shelf.corpus.digest()
@@ -316,8 +354,18 @@ impl Corpus for SharedCorpus {
         self.shelf.corpus.note_dropped(sample);
     }
 
+    fn expect_reads(&self, demand: Demand) {
+        let (corpus, senders) = (&self.shelf.corpus, self.place.map_or(1, |it| u64::from(it.1)));
+        let Some(others) = &self.others else { return };
+        // A file comes through one port, whereas all senders can take ranges of it.
+        let is_small = |file: &&File| senders == 1 || file.stamp.bytes <= corpus.bytes() / (2 * senders);
+        let is_own = |file: &&File| others.deal.holder(&file.path, |_| true) == Some(others.own);
+        let files = corpus.shards_worth_mirrors().filter(is_small).filter(is_own);
+        self.shelf.expect(demand, if demand == Demand::AllSoon { files.cloned().collect() } else { Vec::new() });
+    }
+
     fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {
-        self.shelf.corpus.clone().shards(self.place)
+        self.shelf.corpus.clone().shards(Some(self))
     }
 
     fn useful_concurrency(&self) -> usize {

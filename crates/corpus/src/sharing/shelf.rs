@@ -19,6 +19,7 @@ use crate::{
     CorpusError,
     progress::ProgressMeter,
     reader::{FileCorpus, FileSample},
+    source::File,
     staging::FILES_AT_ONCE,
 };
 
@@ -39,6 +40,9 @@ pub struct Shelf {
 struct Work {
     /// A piece of each file that waits for its turn.
     queue: Vec<Piece>,
+    /// The files to mirror while no read waits for any, last first.
+    ahead: Vec<File>,
+    demand: Demand,
     /// By path.
     files: FxHashMap<Vec<u8>, Making>,
     /// How many threads make copies.
@@ -53,11 +57,51 @@ enum Making {
     Failed { at: Instant, error: ReadError },
 }
 
+enum Turn {
+    /// A read waits for this piece.
+    Wanted(Piece),
+    Ahead(File),
+}
+
+/// Whether a read that finds no mirror should have one made.
+pub fn calls_for_mirrors(demand: Demand) -> bool {
+    matches!(demand, Demand::Most | Demand::MostAtOnce)
+}
+
 impl Shelf {
     pub fn new(corpus: Arc<FileCorpus>, staging: Arc<Activity>) -> Arc<Self> {
-        let (queue, files, answering) = Default::default();
-        let work = Work { queue, files, threads: 0, progress_at: Instant::now(), no_room_for: None }.into();
-        Arc::new(Self { corpus, staging, answering, work })
+        let ((queue, ahead, files, answering), progress_at) = (Default::default(), Instant::now());
+        let work = Work { queue, ahead, demand: Demand::Few, files, threads: 0, progress_at, no_room_for: None };
+        Arc::new(Self { corpus, staging, answering, work: work.into() })
+    }
+
+    pub fn demand(&self) -> Demand {
+        self.work.lock().unwrap().demand
+    }
+
+    /// Mirrors the files `ahead`, in order, until the next call. Those that have been begun are then finished.
+    pub fn expect(self: &Arc<Self>, demand: Demand, mut ahead: Vec<File>) {
+        ahead.reverse();
+        let (mut work, files) = (self.work.lock().unwrap(), ahead.len());
+        (work.demand, work.ahead) = (demand, ahead);
+        (0..files.min(FILES_AT_ONCE)).for_each(|_| self.add_a_thread(&mut work));
+    }
+
+    /// Whether the file's copy is being made, and gets on.
+    pub fn is_coming(&self, path: &[u8]) -> bool {
+        let work = self.work.lock().unwrap();
+        matches!(work.files.get(path), Some(Making::UnderWay)) && work.progress_at.elapsed() < STUCK_AFTER
+    }
+
+    fn add_a_thread(self: &Arc<Self>, work: &mut Work) {
+        if work.is_idle() {
+            work.progress_at = Instant::now();
+        }
+        if work.threads < FILES_AT_ONCE {
+            work.threads += 1;
+            let shelf = self.clone();
+            thread::spawn(move || shelf.make_copies());
+        }
     }
 
     pub fn answer(self: &Arc<Self>, link: &mut Link, pieces: &[Piece], demand: Demand) -> io::Result<()> {
@@ -113,7 +157,7 @@ impl Shelf {
             return Ok(Supply::Later);
         }
         // A mirror of one sample would save nothing in this epoch.
-        let is_too_few = demand == Demand::Few && !self.corpus.is_for_validation(piece.sample);
+        let is_too_few = !calls_for_mirrors(demand) && !self.corpus.is_for_validation(piece.sample);
         if !is_staged && (sample.is_whole_file() || is_too_few || !self.corpus.is_worth_mirrors()) {
             return Ok(Supply::Absent);
         }
@@ -128,16 +172,9 @@ impl Shelf {
             Some(Making::UnderWay) => {}
             _ if !is_staged && work.has_no_room_for(sample.file_bytes()) => return Ok(Supply::Absent),
             _ => {
-                if work.is_idle() {
-                    work.progress_at = Instant::now();
-                }
                 work.files.insert(sample.path().into(), Making::UnderWay);
                 work.queue.push(piece);
-                if work.threads < FILES_AT_ONCE {
-                    work.threads += 1;
-                    let shelf = self.clone();
-                    thread::spawn(move || shelf.make_copies());
-                }
+                self.add_a_thread(&mut work);
             }
         }
         // Once no byte has come for long, readers ask the store themselves, and so learn what is wrong with it.
@@ -163,34 +200,37 @@ impl Shelf {
 
     /// Returns once no file waits for its turn.
     fn make_copies(&self) {
-        let next = || {
-            let mut work = self.work.lock().unwrap();
-            work.threads -= usize::from(work.queue.is_empty());
-            work.queue.pop()
-        };
-        while let Some(piece) = next() {
-            let Ok((_, sample)) = self.corpus.find(piece.sample) else { continue };
-            let outcome = self.make_copy(&sample, piece);
+        let note_progress = |_| self.work.lock().unwrap().progress_at = Instant::now();
+        let next = || self.work.lock().unwrap().next_turn();
+        while let Some(turn) = next() {
+            let meter = &ProgressMeter::new(&note_progress);
+            let (path, bytes, outcome) = match turn {
+                Turn::Wanted(piece) => {
+                    let Ok((_, sample)) = self.corpus.find(piece.sample) else { continue };
+                    (sample.path().to_vec(), sample.file_bytes(), self.make_copy(&sample, piece, meter))
+                }
+                Turn::Ahead(file) => {
+                    let outcome = self.corpus.mirror_if_missing(&file, meter);
+                    (file.path, file.stamp.bytes, outcome)
+                }
+            };
             let (mut work, at) = (self.work.lock().unwrap(), Instant::now());
             if matches!(outcome, Err(CorpusError::NoRoomToStage { .. })) {
-                work.no_room_for = Some((at, sample.file_bytes()));
+                work.no_room_for = Some((at, bytes));
             }
             match outcome {
-                Ok(()) => work.files.remove(sample.path()),
-                Err(error) => {
-                    work.files.insert(sample.path().into(), Making::Failed { at, error: error.into() })
-                }
+                Ok(()) => work.files.remove(&path),
+                Err(error) => work.files.insert(path, Making::Failed { at, error: error.into() }),
             };
         }
     }
 
-    fn make_copy(&self, sample: &FileSample, piece: Piece) -> Result<(), CorpusError> {
+    fn make_copy(&self, sample: &FileSample, piece: Piece, meter: &ProgressMeter) -> Result<(), CorpusError> {
         // It may have been made since the read failed.
         if sample.read_copy(piece.offset, &mut vec![0; piece.bytes as usize]) {
             return Ok(());
         }
-        let note_progress = |_| self.work.lock().unwrap().progress_at = Instant::now();
-        sample.make_copy(&ProgressMeter::new(&note_progress))?;
+        sample.make_copy(meter)?;
         if !sample.read_copy(piece.offset, &mut vec![0; piece.bytes as usize]) {
             let cause = "its copy in the staging folder cannot be read".into();
             return Err(CorpusError::Unavailable { name: sample.name(), cause });
@@ -200,6 +240,21 @@ impl Shelf {
 }
 
 impl Work {
+    /// A thread that gets none is counted as ended.
+    fn next_turn(&mut self) -> Option<Turn> {
+        if let Some(piece) = self.queue.pop() {
+            return Some(Turn::Wanted(piece));
+        }
+        while let Some(file) = self.ahead.pop() {
+            if !self.files.contains_key(&file.path) && !self.has_no_room_for(file.stamp.bytes) {
+                self.files.insert(file.path.clone(), Making::UnderWay);
+                return Some(Turn::Ahead(file));
+            }
+        }
+        self.threads -= 1;
+        None
+    }
+
     fn is_idle(&self) -> bool {
         self.threads == 0
     }

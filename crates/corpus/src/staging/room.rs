@@ -98,16 +98,32 @@ impl RoomKeeper {
     }
 }
 
-/// The bytes that the worker and the copies in these staging folders may take together, and an open folder on their disk.
-/// `None` if nothing can be staged there. The folders have one root, and need not exist.
-pub fn room_for_copies(folders: &[PathBuf]) -> Option<(u64, fs::File)> {
+/// The disk of some staging folders.
+pub struct StagingDisk {
+    /// An open folder on it.
+    pub disk: fs::File,
+    /// What the staged copies in those folders take.
+    pub staged_bytes: u64,
+    /// What is free, or is taken by mirrors or the worker.
+    pub bytes: u64,
+}
+
+/// `None` if nothing can be staged in these folders. They have one root, and need not exist.
+pub fn room_beside_staged_copies(folders: &[PathBuf]) -> Option<StagingDisk> {
     let root = std::path::absolute(root_of(folders.first()?)).ok()?;
     let nearest =
         root.ancestors().find(|it| it.exists()).filter(|it| access(*it, Access::WRITE_OK).is_ok())?;
     let disk = fs::File::open(nearest).ok()?;
     let worker = WORKER.get().map(|ask| ask(&disk)).unwrap_or_default();
-    let staged = staged_copies(folders).map(|it| bytes_on_disk(&it)).sum::<u64>();
-    let bytes = free_bytes(&disk)? + Mirrors::under(&root).bytes + staged + worker.held_bytes;
+    let staged_bytes = staged_copies(folders).map(|it| bytes_on_disk(&it)).sum();
+    let bytes = free_bytes(&disk)? + Mirrors::under(&root).bytes + worker.held_bytes;
+    Some(StagingDisk { disk, staged_bytes, bytes })
+}
+
+/// The bytes that the worker and the copies in these staging folders may take together, and an open folder on their disk.
+pub fn room_for_copies(folders: &[PathBuf]) -> Option<(u64, fs::File)> {
+    let StagingDisk { disk, staged_bytes, bytes } = room_beside_staged_copies(folders)?;
+    let bytes = bytes + staged_bytes;
     Some((bytes - bytes / BYTES_A_FREE_BYTE, disk))
 }
 

@@ -18,6 +18,7 @@ use reshuffle_wire::{
 use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
     automatic::AutomaticSenders,
+    shares::Shares,
     awake::AwakeClock,
     caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
@@ -201,6 +202,7 @@ impl Head {
             automatic.review(now, &self.settings, &callers, &roles, round, self.lists_again.get());
         }
         automatic.withdraw(&self.settings, &callers, &mut roles, &mut senders);
+        let shares = Shares::deal(&self.settings, &arrivals, &roles, senders);
         // The store's treatment of an automatic sender is no reason to end the launch.
         let must_read = |roles: &Roles| self.settings.needed_of(roles).reads_the_corpus();
         let may_go_on = succession::launches_that_may_go_on(&arrivals);
@@ -227,6 +229,7 @@ impl Head {
             answers.push((
                 *link,
                 FromHead::Prepare(Preparation {
+                    share: shares.of(&roles),
                     roles,
                     earlier_jobs,
                     records: if is_a_reader { records.clone() } else { Vec::new() },
@@ -243,7 +246,7 @@ impl Head {
                     takes_progress: true,
                     surveys,
                     lacks_room: lack_room.contains(&at),
-                    senders: if is_a_reader { senders.clone() } else { Vec::new() },
+                    senders: if is_a_reader { shares.holders.clone() } else { Vec::new() },
                 }),
             ));
         }
@@ -255,7 +258,7 @@ impl Head {
             return Ok(None);
         }
         let Some(job) = agreed? else { return Ok(None) };
-        let participants = participants(now, &machines, &arrivals, roles, &senders, job)?;
+        let participants = participants(now, &machines, &arrivals, roles, &shares, job)?;
         Ok(Some(Running::new(self.own, &self.settings, self.patience, participants)))
     }
 
@@ -324,7 +327,7 @@ fn participants(
     machines: &[(LinkId, &Caller)],
     arrivals: &[&Arrival],
     roles: Vec<Roles>,
-    senders: &[SocketAddr],
+    shares: &Shares,
     job: Job,
 ) -> Result<Vec<Participant>, String> {
     let has_first_master = roles.iter().position(Roles::has_first_master);
@@ -368,7 +371,8 @@ fn participants(
             job_size: job_size.cloned(),
             members,
             masters,
-            senders: if roles.has(NodeKind::Sender) { senders.to_vec() } else { Vec::new() },
+            senders: if roles.has(NodeKind::Sender) { shares.holders.clone() } else { Vec::new() },
+            share: shares.of(&roles),
             beside_masters: beside_masters.clone(),
             needs_the_head,
             head,

@@ -23,6 +23,7 @@ mod fit;
 mod head;
 pub mod protocol;
 mod running;
+mod shares;
 mod succession;
 #[cfg(test)]
 mod tests;

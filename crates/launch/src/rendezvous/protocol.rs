@@ -20,7 +20,7 @@ use reshuffle_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use crate::last_launch::{EarlierJob, LastLaunch, Recipe};
+pub use crate::last_launch::{EarlierJob, LastLaunch, Recipe, Share};
 use crate::{
     place::{JobMarks, MachineCount},
     room::JobSize,
@@ -130,6 +130,7 @@ pub struct Preparation {
     pub waits_for_the_store: Option<(String, StoreRequest)>,
     /// As in [`Start`].
     pub senders: Vec<SocketAddr>,
+    pub share: Option<Share>,
     /// The head understands [`Stage::Indexing`].
     pub takes_progress: bool,
     /// The machine is to read nothing yet, and to answer with [`Stage::Surveyed`].
@@ -373,10 +374,12 @@ pub struct Start {
     pub job_size: Option<JobSize>,
     pub members: Membership,
     pub masters: Vec<SocketAddr>,
-    /// Where the senders answer each other, by their numbers. Empty unless they share the corpus. One that has withdrawn
+    /// Where the senders answer each other, by their shares. Empty unless they share the corpus. A share that has no sender
     /// has port 0.
     #[serde(default)]
     pub senders: Vec<SocketAddr>,
+    /// The machine's own among those.
+    pub share: Option<Share>,
     /// The workers of the masters' machines.
     #[serde(default)]
     pub beside_masters: Vec<String>,

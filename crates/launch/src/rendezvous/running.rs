@@ -570,6 +570,7 @@ impl Running {
             returns,
             // Its port is not the one that the other senders know, so its sender has no share.
             senders: Vec::new(),
+            share: None,
             takes_over_from: self.head().start.takes_over_from.filter(|_| !self.head().has_begun),
             ..self.head().start.clone()
         };

@@ -109,6 +109,7 @@ pub struct Told {
     pub crossed: Range<u32>,
     pub assignment: Option<RelayAssignment>,
     pub waiting_for: String,
+    pub copy_ahead: bool,
     /// To a sender: the needs for its goal that are still to go.
     pub unsent_needs: NeedsQueue<WorkerIx>,
     /// From a worker.

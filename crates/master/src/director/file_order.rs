@@ -3,16 +3,16 @@
 //! Only the first epoch of workers that pass samples on can: a coded stream needs its samples in groups, and a round has
 //! samples of every file, so each round would read them all.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, mem, ops::Range};
 
-use reshuffle_node::{LinkId, Time};
+use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::{Portion, Stream};
 use reshuffle_wire::{
-    control::LaunchId,
+    control::{LaunchId, Order},
     file_order::{FileOrderOffer, LineUpId, RANGE_BYTES},
 };
 
-use super::Director;
+use super::{Director, callers::{Node, NodeKind}};
 
 impl Director {
     /// The line-up by which this stream should go, if every sender offers the same. While there is no sender, the stream
@@ -39,14 +39,34 @@ impl Director {
     /// Epoch 0, if the link should begin on it before any trainer has asked. Under `reshuffle run` they are still starting
     /// when the corpus has been indexed. They may ask for another epoch, so it must cost the store nothing.
     pub(super) fn unasked_first_epoch(&self) -> Option<Portion> {
-        let is_launched = self.state.roster.launch.id != LaunchId::default();
-        let may_begin = is_launched
-            && self.state.release.is_none()
-            && self.offers().next().is_some()
-            && self.senders_have_all_copies()
-            && self.members().all(|(_, slot)| slot.report.is_some());
+        let may_begin =
+            self.awaits_first_trainers() && self.offers().next().is_some() && self.senders_have_all_copies();
         let first = Portion::from(0);
         (may_begin && self.file_order(self.stream_to(&first), false).is_some()).then_some(first)
+    }
+
+    /// Whether a launch has begun a job, and every worker has been heard.
+    fn awaits_first_trainers(&self) -> bool {
+        self.state.roster.launch.id != LaunchId::default()
+            && self.state.release.is_none()
+            && self.members().all(|(_, slot)| slot.report.is_some())
+    }
+
+    /// Puts the senders' ports to use while trainers start. Their copies serve whichever epoch those then ask for.
+    pub(super) fn have_senders_copy_ahead(&mut self, out: &mut Outbox) {
+        let are_disks_empty = || self.members().all(|(_, slot)| !slot.is_heir);
+        // Senders erase dropped samples only by a goal, and a job that reads a part of the corpus may never need the rest.
+        let needs_all = || !self.spec().has_changed_corpus() && self.spec().epochs_a_pass() == 1;
+        if self.state.coming().is_some() || !self.awaits_first_trainers() || !are_disks_empty() || !needs_all() {
+            return;
+        }
+        let mut orders = Vec::new();
+        for (&link, Node { kind, told, .. }) in &mut self.nodes {
+            if matches!(kind, NodeKind::Sender(_)) && told.welcome && !mem::replace(&mut told.copy_ahead, true) {
+                orders.push((link, Order::CopyAhead));
+            }
+        }
+        self.send_orders(orders, out);
     }
 
     /// What each sender that is ready to send has offered.

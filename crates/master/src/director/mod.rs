@@ -298,6 +298,7 @@ impl Director {
         self.divide_the_cap(now);
         self.welcome_newcomers(council, out);
         self.update_senders_and_relays(out);
+        self.have_senders_copy_ahead(out);
         self.drive_stream(now, out);
         self.announce_addresses(is_heartbeat_due, out);
         self.update_workers(council, out);

@@ -56,7 +56,7 @@ impl LineUp {
         for number in [corpus.samples(), segment_bytes].iter().chain(&starts) {
             hasher.update(&number.to_le_bytes());
         }
-        let copied = shards.iter().zip(&starts).filter(|(shard, _)| shard.has_copy);
+        let copied = shards.iter().zip(&starts).filter(|(shard, _)| shard.has_copy || shard.is_being_copied);
         let is_own = |shard: &&Shard| shard.holder.is_none() || shard.holder == own_holder;
         let offer = FileOrderOffer {
             line_up: LineUpId(u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])),

@@ -24,6 +24,8 @@ use super::pool::{Task, TaskPool};
 
 /// How often to look whether the sources that were added to the job have been opened.
 const LOOK_AGAIN_AFTER: Duration = ms(50);
+/// A survey that is repeated while copies are made is followed by a pause of so many times its length.
+const PAUSES_A_SURVEY: u32 = 10;
 
 /// Lines the shards up, beside the event loop, since that looks at the disk for each.
 pub struct SurveyTask {
@@ -48,6 +50,9 @@ pub struct Surveyor {
     is_running: bool,
     /// The corpus has yet to open sources that were added to the job.
     awaits_additions: bool,
+    /// Copies are being made before any goal, and the master waits to hear that they are whole.
+    pub awaits_copies: bool,
+    began_at: Time,
 }
 
 impl Surveyor {
@@ -90,12 +95,16 @@ impl Surveyor {
         if self.awaits_additions {
             self.due_at = Some(now + LOOK_AGAIN_AFTER);
         } else if let Some(corpus) = corpus {
-            self.is_running = true;
+            (self.is_running, self.began_at) = (true, now);
             pool.submit(Task::Survey(Box::new(SurveyTask { corpus, line_up: None })));
         }
     }
 
-    pub fn finish(&mut self, task: SurveyTask) {
+    pub fn finish(&mut self, now: Time, task: SurveyTask) {
         (self.line_up, self.is_running) = (task.line_up.map(Arc::new), false);
+        if self.awaits_copies && self.line_up.as_ref().is_some_and(|it| it.offer.lacks_copies) {
+            let pause = LOOK_AGAIN_AFTER.max(PAUSES_A_SURVEY * now.saturating_sub(self.began_at));
+            self.due_at.get_or_insert(now + pause);
+        }
     }
 }
