@@ -1,15 +1,14 @@
-"""What the store serves in a job's whole life, for each kind of life. `pytest -m '' -s` prints the figures."""
+"""What the store serves in a job's whole life, for each kind of life. `pytest -m '' -rP` prints the figures."""
 
-import shutil
 import subprocess
 
 import pytest
 
 from cluster import PATIENCE_S, in_parallel
-from counted_bucket import write_shards
 from launches import finish
+from open_bugs import bug_shows
 from test_shares import small_disk  # noqa: F401
-from test_store_passes import HOSTS, MEGABYTES, is_from, job  # noqa: F401
+from test_store_passes import HOSTS, is_from, job  # noqa: F401
 
 pytestmark = pytest.mark.root
 
@@ -67,15 +66,6 @@ def other_ranks(job, launch):  # noqa: F811
     job.train(1, 2)
 
 
-def one_other_machine(job, launch):  # noqa: F811
-    launch()
-    job.train(0)
-    finish(job.machines)
-    launch(hosts="abcx")
-    job.train(1, 2)
-    return 1 / len(HOSTS)
-
-
 def view(job, launch):  # noqa: F811
     job.samples = dict(list(job.samples.items())[::2])
     (keys := job.site.folder / "keys.txt").write_text("".join(f"{key}\n" for key in job.samples))
@@ -98,38 +88,78 @@ def added_source(job, launch):  # noqa: F811
     job.train(1, 2)
 
 
-LIVES = [plain, early_start, readers, rounds, later_epoch, rest_of_an_epoch, other_ranks, one_other_machine]
-NEED_A_MANIFEST = [view, added_source]
+def short_epochs(job, launch):  # noqa: F811
+    """One pass over the corpus takes eight."""
+    launch(*READERS, "--epoch-samples", len(job.samples) // 64 * 8)
+    assert len(set(read(job, *range(9)))) == len(job.samples)
 
 
-def cases():
-    for life in LIVES + NEED_A_MANIFEST:
-        for ending in "tar", "bin", "parquet", "jsonl.zst", "mds":
-            for transport in "peers", "relay", "multicast":
-                for manifest in ["manifest"] + ["none"] * (life not in NEED_A_MANIFEST):
-                    yield pytest.param(life, ending, transport, manifest, marks=[pytest.mark.slow])
-
-
-@pytest.mark.parametrize(("life", "ending", "transport", "manifest"), [*cases()])
-def test_a_life_reads_the_store_once(job, life, ending, transport, manifest, request):  # noqa: F811
+def cost_of(job, life, ending, transport, has_a_manifest, slices=6):  # noqa: F811
+    """The passes over the store, and the requests a MB."""
     job.use_shards(ending)
-    flags, ranges = ["--manifest", job.site.folder / "manifest"] * (manifest == "manifest"), []
-    if flags and life not in NEED_A_MANIFEST:
+    flags, ranges = ["--manifest", job.site.folder / "manifest"] * has_a_manifest, []
+    if has_a_manifest and life not in MAKE_A_MANIFEST:
         job.manifest()
 
     def count(request, size):
-        """Leaves out what `index` and `corpus add` read, and each machine's probe of one byte."""
-        if size > 1 and is_from("", request):
-            ranges.append(size)
-        return 0
-
-    job.store.delay = count
+        """Leaves out listings, what `index` and `corpus add` read, and each machine's probe of one byte."""
+        if size == 1 or not is_from("", request):
+            return 0
+        ranges.append(size)
+        # Trainers then ask while most shards are only in the store.
+        return 1 if size > 500_000 else 0
 
     def launch(*more, hosts=HOSTS):
-        job.launch("--job", "j", "--transport", transport, *flags, *more, slices=6, hosts=hosts)
+        job.launch("--job", "j", "--transport", transport, *flags, *more, slices=slices, hosts=hosts)
 
-    lost_share = life(job, launch) or 0
+    job.store.delay = count
+    life(job, launch)
     finish(job.machines)
-    passes = sum(ranges) / job.bytes
-    requests = len(ranges) / job.bytes * 1e6
-    print(f"\nLIFE {request.node.callspec.id}: {passes:.2f} passes, {requests:.2f} requests a MB, {job.store.requests}")
+    passes, requests = sum(ranges) / job.bytes, len(ranges) / job.bytes * 1e6
+    print(f"LIFE {life.__name__} {ending} {transport} {has_a_manifest} {slices}: {passes:.2f} {requests:.2f}")
+    return passes, requests
+
+
+LIVES = [plain, early_start, readers, rounds, later_epoch, rest_of_an_epoch, short_epochs, other_ranks]
+MAKE_A_MANIFEST = [view, added_source]
+QUICK = [(life, "tar", "peers", True) for life in (rest_of_an_epoch, added_source, short_epochs)]
+CASES = [
+    *((life, "tar", it, has) for life in LIVES for it in ("peers", "relay") for has in (True, False)),
+    *((life, "tar", it, True) for life in MAKE_A_MANIFEST for it in ("peers", "relay")),
+    *((life, "tar", "multicast", True) for life in (plain, early_start, rest_of_an_epoch, added_source)),
+    *((life, it, "peers", True) for life in (rest_of_an_epoch, short_epochs) for it in ("bin", "mds", "parquet")),
+    *((plain, it, "relay", False) for it in ("bin", "mds", "parquet", "jsonl.zst")),
+    *((added_source, it, "peers", True) for it in ("bin", "parquet")),
+]
+
+
+@pytest.mark.parametrize(
+    ("life", "ending", "transport", "has_a_manifest"),
+    [pytest.param(*case, marks=[pytest.mark.slow] * (case not in QUICK)) for case in CASES],
+)
+def test_a_life_reads_the_store_once(job, life, ending, transport, has_a_manifest):  # noqa: F811
+    passes, requests = cost_of(job, life, ending, transport, has_a_manifest)
+    if life is early_start and has_a_manifest:
+        # What trainers read during the pass comes on top, one sample at a time.
+        assert passes <= 1.2
+    else:
+        assert passes <= 1.05
+        assert requests <= 0.3
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("life", [plain, later_epoch, view])
+def test_so_it_does_under_peers_with_no_room_for_mirrors(job, life):  # noqa: F811
+    passes, requests = cost_of(job, life, "tar", "peers", has_a_manifest=True, slices=1.8 if life is view else 3.4)
+    assert passes <= 1.05
+    assert requests <= 0.3
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("life", [rest_of_an_epoch, added_source, short_epochs])
+def test_scattered_samples_are_read_in_ranges_with_no_room_for_mirrors(job, life):  # noqa: F811
+    for host in HOSTS:
+        job.mount(job.site.folder / host / "cache", 0.1 * job.slice_bytes)
+    _, requests = cost_of(job, life, "tar", "peers", has_a_manifest=True)
+    with bug_shows():
+        assert requests <= 0.3

@@ -26,7 +26,7 @@ impl Launch {
         let Unmirrored { in_shards, loose } =
             Unmirrored::of(&corpus.location, manifest, &corpus.staging_path(), place);
         let other_way = match (has_peers, spec.rounds()) {
-            (true, 1) => "read every source whole in each epoch",
+            (true, 1) => "use epochs that read every source whole",
             (true, _) => "leave out --rounds",
             (false, 1) => "use --transport peers",
             (false, _) => "use --transport peers without --rounds",

@@ -357,8 +357,8 @@ impl Corpus for SharedCorpus {
     fn expect_reads(&self, demand: Demand) {
         let (corpus, senders) = (&self.shelf.corpus, self.place.map_or(1, |it| u64::from(it.1)));
         let Some(others) = &self.others else { return };
-        // A file comes through one port, whereas all senders can take ranges of it.
-        let is_small = |file: &&File| senders == 1 || file.stamp.bytes <= corpus.bytes() / (2 * senders);
+        // A mirror comes through one port, whereas all senders can take ranges of a file that is far over a share.
+        let is_small = |file: &&File| file.stamp.bytes <= corpus.bytes() / senders * 3 / 2;
         let is_own = |file: &&File| others.deal.holder(&file.path, |_| true) == Some(others.own);
         let files = corpus.shards_worth_mirrors().filter(is_small).filter(is_own);
         self.shelf.expect(demand, if demand == Demand::AllSoon { files.cloned().collect() } else { Vec::new() });

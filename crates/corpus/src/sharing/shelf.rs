@@ -27,6 +27,8 @@ use crate::{
 const MOST_BYTES_AN_ANSWER: u64 = 256 << 20;
 const STAGE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const MIRROR_AGAIN_AFTER: Duration = Duration::from_secs(60);
+/// Those that have been begun share the port with the first reads of an early start.
+const FILES_AHEAD_AT_ONCE: usize = 2;
 
 pub struct Shelf {
     pub corpus: Arc<FileCorpus>,
@@ -84,7 +86,7 @@ impl Shelf {
         ahead.reverse();
         let (mut work, files) = (self.work.lock().unwrap(), ahead.len());
         (work.demand, work.ahead) = (demand, ahead);
-        (0..files.min(FILES_AT_ONCE)).for_each(|_| self.add_a_thread(&mut work));
+        (0..files.min(FILES_AHEAD_AT_ONCE)).for_each(|_| self.add_a_thread(&mut work));
     }
 
     /// Whether the file's copy is being made, and gets on.

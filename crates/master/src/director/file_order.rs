@@ -56,7 +56,8 @@ impl Director {
     pub(super) fn have_senders_copy_ahead(&mut self, out: &mut Outbox) {
         let are_disks_empty = || self.members().all(|(_, slot)| !slot.is_heir);
         // Senders erase dropped samples only by a goal, and a job that reads a part of the corpus may never need the rest.
-        let needs_all = || !self.spec().has_changed_corpus() && self.spec().epochs_a_pass() == 1;
+        let needs_all = || {
+ let spec = self.spec(); !spec.has_changed_corpus() && spec.schedule().is_none() && spec.epochs_a_pass() == 1 };
         if self.state.coming().is_some() || !self.awaits_first_trainers() || !are_disks_empty() || !needs_all() {
             return;
         }
