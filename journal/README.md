@@ -721,6 +721,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Refill from peers](refill-from-peers.md)
 - [The cold start, against WebDataset](the-cold-start.md)
+- [The store in a job's whole life](the-store-in-a-whole-life.md)
 - [A slow disk among peers](a-slow-disk.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
 - [Waits as they happen](waits-as-they-happen.md)

@@ -57,6 +57,9 @@ The other options were reasoned, and not built.
 A listing does not show how large staged copies and slices will be. We take 1.4 times the files, as for compressed text, and the head checks again by the manifest.
 If a share then does not fit and the first sender can hold everything, all automatic senders go, and their machines delete the copies that are in the worker's way. That costs up to one more pass.
 
+If no choice fits, the launch used to begin anyway. With equal disks of 1.3 or 1.75 slices the staged share was written, the worker then had no room for its slice, and the job waited for an operator for ever. One named sender on 4.6 slices did the same.
+Each sender's machine now refuses to start its worker if the staged copies are what keeps a slice from fitting. It goes by the real free bytes and a slice's bare size, and not by the head's estimate, so that no job which could run is refused.
+
 What is left:
 
 - An automatic sender that withdraws for another cause, in a launch of fixed size, leaves its staged share to machines whose room was not checked for it. So does the first sender's loss under several masters, and a source that is added later is staged by all.
@@ -73,6 +76,9 @@ Such a machine must find out which files the job began with, and that search sha
 A job that resumes now gets no automatic sender that it did not have, and both relaunches read nothing but the probes. A newcomer between two former senders takes a number and is withdrawn at once, so a replaced machine moves only its own share.
 The other way is to hand the manifest over. It was not built: the newcomer would then still stage or mirror a share, and all shares would move, for a job whose first pass is mostly over. The price is that a job which began with one sender keeps one.
 
+Shares used to follow the senders' numbers, and so the ranks. A relaunch with other ranks staged 0.7 of a pass again. A machine now remembers its share in `launch.json`, and the head gives it back (`launch/src/rendezvous/shares.rs`).
+The share is apart from the sender's number, since sender 0 must stay beside the master: to sort the automatic senders by their former numbers would still have moved two shares whenever the head changed. The count of shares stays too, so a missing last machine moves only its own files.
+
 ## A slow machine
 
 With one machine's link to the store 20 times slower, the tester's launch took 60 s against 15 s with one sender, and 93 s against 18 s without a manifest. Nobody took over its files while it indexed or staged.
@@ -82,7 +88,19 @@ The dropped machine breaks off its reads and its answers, so the others go to th
 
 A tester then found that a machine which withdraws kept the mirrors that it had finished. It never gets the manifest, so no drop erased them. It now deletes its copies, unless another process uses the folder.
 A machine that was killed while it indexed, and came back with no sender, kept its copies too. So the rule is now checked as each machine begins: in a job that can drop samples, a machine with no sender and no manifest of the job deletes the corpus's copies.
-A sender's machine locks the folder before it reports that it is prepared, so a machine that shares the folder leaves it alone. That lock does not cross a network file system, so folders there are never deleted by this rule.
+A sender's machine locks the folder before it reports that it is prepared, so a machine that shares the folder leaves it alone. That lock does not cross a network file system, so at first folders there were never deleted by this rule.
+
+That left a leak, and a reader of the code found its twin. With locks that show to nobody, `tests/test_staging_on_a_network.py` reproduced both: a killed machine kept its copies, and a sender that withdrew deleted those of all the others.
+A third case showed as we listed the ways to lack a manifest: a `--manifest` path that exists only on the head counted as having one.
+Wherever the folder is not on a local disk, or its lock does not show, each user now also renews a lease there. Whoever would delete watches the leases until one changes, or for 20 s. Making room for another job's mirrors goes by the same leases.
+
+| other option | why not |
+|---|---|
+| lock a file and not the folder | NFS passes that to its server, but `nolock`, Lustre's `localflock` and most FUSE mounts do not |
+| have the head say which machines share a folder | it knows nothing of other jobs that use it |
+| delete only when a drop is due | the sender may have ended by then, so a shared folder would be emptied at the end of each launch |
+
+No real NFS server was tried. A machine that returns within a dead process's 20 s deletes its copies that much later, and no release waits for it.
 
 Two other rules were considered.
 

@@ -58,7 +58,7 @@ A run with a download of 35 s and `--launch-timeout 20s` was ended by `run`, sin
 - Loose objects are mirrored only by indexing. With a manifest, coded epochs read them from the store.
 - A lost sender's share is downloaded by the others only if they have room for it.
 - One file that no single disk can hold is read twice without a manifest: once to index it, and once to send it. A mirror is a whole file, and erasure relies on that.
-- A coded early start may read the store twice, as the table says. Whether to wait for a mirror is decided for the whole process, so the stream cannot wait while only the trainers' fetches go to the store. No change was tried.
+- A coded early start could read the store twice, as the table says. It has since got [a budget](the-store-in-a-whole-life.md).
 
 ## A store that is slow for minutes
 

@@ -30,7 +30,9 @@ def copies(staging):
 
 
 def start(job, host, staging, *flags, **options):  # noqa: F811
-    return job.start(host, HOSTS.index(host), len(HOSTS), "--readers", 4, "--staging", staging, *flags, **options)
+    return job.start(
+        host, HOSTS.index(host), len(HOSTS), "--readers", 4, "--staging", staging, *flags, **options
+    )
 
 
 def is_for_a_share_of_c(request):

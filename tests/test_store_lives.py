@@ -1,4 +1,4 @@
-"""What the store serves in a job's whole life, for each kind of life. `pytest -m '' -rP` prints the figures."""
+"""What the store serves in each kind of a job's life. `pytest -m '' -rP` prints the figures."""
 
 import subprocess
 
@@ -16,7 +16,7 @@ READERS = ("--readers", 8)
 
 
 def read(job, *lines):  # noqa: F811
-    """Returns the keys that came. Their bytes must be right, unless they are of a source that the test has added."""
+    """Returns the keys that came. Their bytes must be right."""
     keys = []
     for line in lines:
         for machine in job.machines:
@@ -69,7 +69,14 @@ def other_ranks(job, launch):  # noqa: F811
 def view(job, launch):  # noqa: F811
     job.samples = dict(list(job.samples.items())[::2])
     (keys := job.site.folder / "keys.txt").write_text("".join(f"{key}\n" for key in job.samples))
-    command = ["index", "s3://bucket", "--no-staging", *job.format, "--manifest", job.site.folder / "manifest"]
+    command = [
+        "index",
+        "s3://bucket",
+        "--no-staging",
+        *job.format,
+        "--manifest",
+        job.site.folder / "manifest",
+    ]
     subprocess.run(["reshuffle", *map(str, command), "--view", "half", "--select", keys], check=True)
     launch("--view", "half")
     job.train(0, 1, 2)
@@ -90,7 +97,13 @@ def added_source(job, launch):  # noqa: F811
 
 def short_epochs(job, launch):  # noqa: F811
     """One pass over the corpus takes eight."""
-    launch(*READERS, "--epoch-samples", len(job.samples) // 64 * 8)
+    job.corpus, job.format = None, ("--source", "all=s3://bucket", *job.format)
+    job.samples = {f"all/{key}": sample for key, sample in job.samples.items()}
+    if (manifest := job.site.folder / "manifest").exists():
+        manifest.unlink()
+        command = ["index", "--no-staging", *job.format, "--manifest", manifest]
+        subprocess.run(["reshuffle", *map(str, command)], check=True)
+    launch(*READERS, "--epoch-samples", len(job.samples) // 64 * 8, "--mix", "all=1")
     assert len(set(read(job, *range(9)))) == len(job.samples)
 
 
@@ -127,7 +140,11 @@ CASES = [
     *((life, "tar", it, has) for life in LIVES for it in ("peers", "relay") for has in (True, False)),
     *((life, "tar", it, True) for life in MAKE_A_MANIFEST for it in ("peers", "relay")),
     *((life, "tar", "multicast", True) for life in (plain, early_start, rest_of_an_epoch, added_source)),
-    *((life, it, "peers", True) for life in (rest_of_an_epoch, short_epochs) for it in ("bin", "mds", "parquet")),
+    *(
+        (life, it, "peers", True)
+        for life in (rest_of_an_epoch, short_epochs)
+        for it in ("bin", "mds", "parquet")
+    ),
     *((plain, it, "relay", False) for it in ("bin", "mds", "parquet", "jsonl.zst")),
     *((added_source, it, "peers", True) for it in ("bin", "parquet")),
 ]
@@ -150,7 +167,9 @@ def test_a_life_reads_the_store_once(job, life, ending, transport, has_a_manifes
 @pytest.mark.slow
 @pytest.mark.parametrize("life", [plain, later_epoch, view])
 def test_so_it_does_under_peers_with_no_room_for_mirrors(job, life):  # noqa: F811
-    passes, requests = cost_of(job, life, "tar", "peers", has_a_manifest=True, slices=1.8 if life is view else 3.4)
+    passes, requests = cost_of(
+        job, life, "tar", "peers", has_a_manifest=True, slices=1.8 if life is view else 3.4
+    )
     assert passes <= 1.05
     assert requests <= 0.3
 

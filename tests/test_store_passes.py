@@ -31,6 +31,7 @@ class Job:
 
     # The flags that say how to divide the shards.
     format = ()
+    corpus = "s3://bucket"
 
     def __init__(self, site, mount, store, objects):
         self.site, self.mount, self.store, self.objects, self.samples = site, mount, store, objects, {}
@@ -80,7 +81,7 @@ class Job:
             "AWS_SECRET_ACCESS_KEY": "x",
             "AWS_SKIP_SIGNATURE": "false",
         }
-        own = {"XDG_CACHE_HOME": self.site.folder / host / "cache", "RESHUFFLE_CORPUS": "s3://bucket"}
+        own = {"XDG_CACHE_HOME": self.site.folder / host / "cache", "RESHUFFLE_CORPUS": self.corpus}
         return self.site.start(host, *self.format, *flags, **place, **keys, **own, **options)
 
     def train(self, *epochs):

@@ -61,7 +61,14 @@ def main(job: dict[str, Any]) -> None:
             samples[-1] += len(batch)
             time.sleep(len(batch) * job["train_s_a_sample"])
         ends.append(time.time())
-    times = {"started": STARTED, "imported": imported, "met": met, "first_batch": first_batch, "ends": ends, "samples": samples}
+    times = {
+        "started": STARTED,
+        "imported": imported,
+        "met": met,
+        "first_batch": first_batch,
+        "ends": ends,
+        "samples": samples,
+    }
     with open(job["result"], "w") as result:
         json.dump(times, result)
     torch.distributed.barrier()

@@ -1,7 +1,7 @@
 """A trainer that a test directs through `Machine.tell`.
 
-It reads a line at a time: an epoch's number, and perhaps its members and options such as `from_step=3`, to which it
-answers with what it got, or `hello`, to which it answers at once, or `exit CODE`.
+It reads a line at a time: an epoch's number, and perhaps its members and options such as `from_step=3`,
+to which it answers with what it got, or `hello`, to which it answers at once, or `exit CODE`.
 """
 
 import json

@@ -87,8 +87,8 @@ pub use source::{
     store_requests,
 };
 pub use staging::{
-    Erasure, RoomKeeper, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside, StagingDisk, room_beside_staged_copies,
-    room_for_copies, unstage_for_the_worker,
+    Erasure, RoomKeeper, StagingDisk, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,
+    room_beside_staged_copies, room_for_copies, unstage_for_the_worker,
 };
 pub use synthetic::Synthetic;
 pub use view::{Lists, ViewDraft};

@@ -70,8 +70,10 @@ impl Launch {
     }
 
     fn sender(&self, start: &Start, number: usize) -> Result<SenderSettings> {
-        let (mut corpus, answer_at) =
-            (self.node_corpus()?, start.share.and_then(|it| start.senders.get(it.number)).map(SocketAddr::to_string));
+        let (mut corpus, answer_at) = (
+            self.node_corpus()?,
+            start.share.and_then(|it| start.senders.get(it.number)).map(SocketAddr::to_string),
+        );
         if answer_at.is_some() {
             corpus.senders.senders_at = Vec::from_iter(start.senders.iter().map(SocketAddr::to_string));
         }

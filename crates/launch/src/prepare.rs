@@ -600,8 +600,8 @@ impl Launch {
         Preparation { roles, senders, share, .. }: &Preparation,
         meeting: &Meeting,
     ) -> Result<Option<Sharing>> {
-        let own = share.map(|it| it.number).filter(|&number| number < senders.len())
-            .zip(meeting.share.as_ref());
+        let own =
+            share.map(|it| it.number).filter(|&number| number < senders.len()).zip(meeting.share.as_ref());
         if senders.is_empty() || roles.has(NodeKind::Sender) && own.is_none() {
             return Ok(None);
         }

@@ -14,11 +14,16 @@ use std::{
 
 use anyhow::{Result, ensure};
 use reshuffle_corpus::{
-    Location, Manifest, RoomKeeper, WorkerRoom, default_staging_root, delete_unused_copies,
-    mirror_beside, room_beside_staged_copies, staging_path, unstage_for_the_worker,
+    Location, Manifest, RoomKeeper, WorkerRoom, default_staging_root, delete_unused_copies, mirror_beside,
+    room_beside_staged_copies, staging_path, unstage_for_the_worker,
 };
 use reshuffle_plan::{DiskLimit, JobSpec};
-use reshuffle_program::{flags::JobFlags, logging, pinning::{self, ManifestPlace}, units::show_bytes};
+use reshuffle_program::{
+    flags::JobFlags,
+    logging,
+    pinning::{self, ManifestPlace},
+    units::show_bytes,
+};
 use reshuffle_store::{Disk, FolderDisk, MemoryDisk, file_system_of};
 use reshuffle_wire::access::Role;
 use reshuffle_worker::WorkerRecord;

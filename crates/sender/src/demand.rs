@@ -20,7 +20,9 @@ pub fn of(goal: &Goal, spec: &JobSpec, has_peers: bool) -> Demand {
     match goal.stream {
         // Disks are empty, and the next epoch will fetch what this one leaves out.
         Stream::Rest if are_small => most,
-        Stream::Exchange if are_small && sources.any(|it| it.added_at == Some(goal.epoch)) => Demand::MostOfAdditions,
+        Stream::Exchange if are_small && sources.any(|it| it.added_at == Some(goal.epoch)) => {
+            Demand::MostOfAdditions
+        }
         Stream::Rest | Stream::Exchange => Demand::Few,
         // An early start cannot wait for copies, and to make them beside it would read the store twice.
         _ if goal.by_files.is_some() || goal.early_start.is_some() => Demand::Few,

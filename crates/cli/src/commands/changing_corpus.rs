@@ -74,8 +74,15 @@ impl ChangingCorpus {
     ) -> (Arc<Self>, OnGoal, Eraser) {
         let (sizes, samples) = (manifests.first().sizes().clone(), manifests.first().sizes().samples());
         let corpus = Joined::new(first.digest(), vec![Member { name: None, sizes, corpus: first.clone() }]);
-        let state =
-            State { corpus: Arc::new(corpus), samples, problem: None, objection: None, erased: Vec::new(), added: Vec::new(), demand: Demand::Few };
+        let state = State {
+            corpus: Arc::new(corpus),
+            samples,
+            problem: None,
+            objection: None,
+            erased: Vec::new(),
+            added: Vec::new(),
+            demand: Demand::Few,
+        };
         let (state, (tell, goals)) = (RwLock::new(state.into()), mpsc::channel());
         let shared = Arc::new(Self { first, first_samples: samples, has_changed: false.into(), state });
         let of_the_eraser = JobManifests::new(manifests.first().clone(), None, manifests.pinned().cloned());
@@ -87,7 +94,8 @@ impl ChangingCorpus {
             corpus.state().tell_the_corpus_of_drops();
         });
         let (staging_root, sharing) = (staging_root.clone(), sharing.clone());
-        let follower = Follower { shared: shared.clone(), manifests, staging_root, sharing, open: Vec::new() };
+        let follower =
+            Follower { shared: shared.clone(), manifests, staging_root, sharing, open: Vec::new() };
         let span = tracing::Span::current();
         thread::spawn(move || span.in_scope(|| follower.run(&goals)));
         let corpus = shared.clone();
@@ -271,7 +279,12 @@ impl Follower {
             vec![Member { name: None, sizes: first.sizes().clone(), corpus: self.shared.first.clone() }];
         for source in added {
             let (manifest, staging) = (&source.manifest, source.staging_path(self.staging_root.clone()));
-            let corpus = reshuffle_corpus::open_among(self.sharing.as_ref(), &source.corpus.location, manifest.clone(), &staging)?;
+            let corpus = reshuffle_corpus::open_among(
+                self.sharing.as_ref(),
+                &source.corpus.location,
+                manifest.clone(),
+                &staging,
+            )?;
             members.push(Member { name: Some(source.name.clone()), sizes: manifest.sizes().clone(), corpus });
         }
         let samples = members.iter().map(|member| member.sizes.samples()).sum();

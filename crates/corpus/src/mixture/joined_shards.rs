@@ -62,7 +62,12 @@ impl ShardedCorpus for JoinedShards {
     fn shards(&self) -> Vec<Shard> {
         let shards_of = |part: &Part| match &part.shards {
             Some(shards) => shards.shards(),
-            None => vec![Shard { bytes: part.sizes.bytes(), holder: None, has_copy: part.is_on_disk, is_being_copied: false }],
+            None => vec![Shard {
+                bytes: part.sizes.bytes(),
+                holder: None,
+                has_copy: part.is_on_disk,
+                is_being_copied: false,
+            }],
         };
         self.parts.iter().flat_map(shards_of).collect()
     }

@@ -56,7 +56,8 @@ impl ShardedCorpus for FileShards {
         let (corpus, files) = (&self.corpus, &self.corpus.files);
         // These are looked at first, or a mirror that is finished meanwhile would be in neither set.
         let is_coming = |path: &&[u8]| self.shared.as_ref().is_some_and(|it| it.is_copying(path));
-        let coming = FxHashSet::from_iter(corpus.shards_worth_mirrors().map(|it| &it.path[..]).filter(is_coming));
+        let coming =
+            FxHashSet::from_iter(corpus.shards_worth_mirrors().map(|it| &it.path[..]).filter(is_coming));
         let copied = FxHashSet::from_iter(corpus.files_with_copies());
         let deal = self.place_among_holders().map(|(_, holders)| Deal::of_indexed(files, holders as usize));
         let shard = |file: &File, samples: u64| {
@@ -89,16 +90,18 @@ impl ShardedCorpus for FileShards {
     }
 
     fn is_only_in_a_store(&self, sample: SampleId) -> bool {
-        let is_anothers = |found: &FileSample| self.shared.as_ref().is_some_and(|it| it.is_left_to_its_holder(found));
+        let is_anothers =
+            |found: &FileSample| self.shared.as_ref().is_some_and(|it| it.is_left_to_its_holder(found));
         self.corpus.is_in_a_store()
-            && self.corpus.find(sample).is_ok_and(|(_, it)| !it.is_staged() && !it.has_copy() && !is_anothers(&it))
+            && self
+                .corpus
+                .find(sample)
+                .is_ok_and(|(_, it)| !it.is_staged() && !it.has_copy() && !is_anothers(&it))
     }
 
     fn read_in_ranges(&self, samples: &[SampleId], done: Box<dyn FnOnce(RangeReads) + Send>) {
         let may_be_mirrored = |(shared, &first): (&Arc<SharedCorpus>, _)| {
-            self.corpus.find(first).is_ok_and(|(_, it)| {
-                shared.want_mirror(&it, first) || it.has_copy()
-            })
+            self.corpus.find(first).is_ok_and(|(_, it)| shared.want_mirror(&it, first) || it.has_copy())
         };
         if !self.shared.as_ref().zip(samples.first()).is_some_and(may_be_mirrored) {
             return self.read_from_the_store(samples, done);

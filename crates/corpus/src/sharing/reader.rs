@@ -44,7 +44,8 @@ pub fn read_alone(corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
     }
     let (deal, peers, lacked_mirrors_at) =
         (Deal::of_indexed(corpus.files(), 1), Vec::new(), vec![None].into());
-    let others = Others { deal, own: 0, has_others_copies: false, peers, lacked_mirrors_at, early_bytes: 0.into() };
+    let others =
+        Others { deal, own: 0, has_others_copies: false, peers, lacked_mirrors_at, early_bytes: 0.into() };
     let has_all_copies = corpus.needs_no_other_copies();
     Arc::new(SharedCorpus {
         shelf: Shelf::new(corpus, Arc::default()),
@@ -70,7 +71,8 @@ impl Sharing {
         let deal = Deal::of_indexed(corpus.files(), peers.len());
         let has_others_copies =
             has_all_copies || corpus.files_with_copies().any(|path| !self.is_own(&deal, path));
-        let others = Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at, early_bytes: 0.into() };
+        let others =
+            Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at, early_bytes: 0.into() };
         Arc::new(SharedCorpus { shelf, place, others: Some(others), has_all_copies })
     }
 }
@@ -295,7 +297,11 @@ impl SharedCorpus {
 
     /// Has the sample's file mirrored, if the demand calls for that. Returns whether a mirror is on its way.
     pub fn want_mirror(&self, sample: &FileSample, id: SampleId) -> bool {
-        _ = self.shelf.want(sample, Piece { sample: id, offset: 0, bytes: sample.bytes() }, self.shelf.demand());
+        _ = self.shelf.want(
+            sample,
+            Piece { sample: id, offset: 0, bytes: sample.bytes() },
+            self.shelf.demand(),
+        );
         self.is_copying(sample.path())
     }
 }
@@ -361,7 +367,8 @@ impl Corpus for SharedCorpus {
         let is_small = |file: &&File| file.stamp.bytes <= corpus.bytes() / senders * 3 / 2;
         let is_own = |file: &&File| others.deal.holder(&file.path, |_| true) == Some(others.own);
         let files = corpus.shards_worth_mirrors().filter(is_small).filter(is_own);
-        self.shelf.expect(demand, if demand == Demand::AllSoon { files.cloned().collect() } else { Vec::new() });
+        self.shelf
+            .expect(demand, if demand == Demand::AllSoon { files.cloned().collect() } else { Vec::new() });
     }
 
     fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {

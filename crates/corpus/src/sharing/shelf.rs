@@ -73,7 +73,8 @@ pub fn calls_for_mirrors(demand: Demand) -> bool {
 impl Shelf {
     pub fn new(corpus: Arc<FileCorpus>, staging: Arc<Activity>) -> Arc<Self> {
         let ((queue, ahead, files, answering), progress_at) = (Default::default(), Instant::now());
-        let work = Work { queue, ahead, demand: Demand::Few, files, threads: 0, progress_at, no_room_for: None };
+        let work =
+            Work { queue, ahead, demand: Demand::Few, files, threads: 0, progress_at, no_room_for: None };
         Arc::new(Self { corpus, staging, answering, work: work.into() })
     }
 

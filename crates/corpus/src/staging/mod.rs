@@ -20,7 +20,7 @@ pub use folder::{LockedFolder, StagingFolder};
 pub use mirror::{LEAST_FILE_BYTES, LEAST_MIRRORED_BYTES, download_mirror, mirroring, room_for_mirrors};
 pub use restore::restore;
 pub use room::{
-    RoomKeeper, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside, StagingDisk, room_beside_staged_copies,
-    room_for_copies, unstage_for_the_worker,
+    RoomKeeper, StagingDisk, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,
+    room_beside_staged_copies, room_for_copies, unstage_for_the_worker,
 };
 pub use writer::{FILES_AT_ONCE, stage_file};

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use reshuffle_plan::{Label, SampleId};
-use reshuffle_samples::{Corpus, Demand, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus};
+use reshuffle_samples::{
+    Corpus, Demand, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus,
+};
 
 use super::shards::ViewShards;
 use crate::Manifest;
@@ -53,7 +55,8 @@ impl Corpus for ViewCorpus {
 
     fn expect_reads(&self, demand: Demand) {
         // Ranges of a view in file order skip its long gaps, which a copy made ahead of them would read.
-        let reads_too_much = demand == Demand::AllSoon && 2 * self.view.sizes().all_bytes() < self.view.whole().sizes().all_bytes();
+        let reads_too_much = demand == Demand::AllSoon
+            && 2 * self.view.sizes().all_bytes() < self.view.whole().sizes().all_bytes();
         if !self.view.is_too_sparse_for_mirrors() && !reads_too_much {
             self.whole.expect_reads(demand);
         }

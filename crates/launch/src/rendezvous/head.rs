@@ -18,11 +18,11 @@ use reshuffle_wire::{
 use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
     automatic::AutomaticSenders,
-    shares::Shares,
     awake::AwakeClock,
     caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
     running::{Participant, Patience, Running},
+    shares::Shares,
     succession,
 };
 use crate::place::JobMarks;

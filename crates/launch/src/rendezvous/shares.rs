@@ -15,7 +15,12 @@ pub struct Shares {
 
 impl Shares {
     /// `senders` go by their numbers, and `roles` has one entry for each of the `machines`.
-    pub fn deal(settings: &Settings, machines: &[&Arrival], roles: &[Roles], senders: Vec<SocketAddr>) -> Self {
+    pub fn deal(
+        settings: &Settings,
+        machines: &[&Arrival],
+        roles: &[Roles],
+        senders: Vec<SocketAddr>,
+    ) -> Self {
         let mut had = BTreeMap::new();
         for (machine, roles) in machines.iter().zip(roles) {
             let number = roles.number_of(NodeKind::Sender).filter(|&it| it < senders.len());
@@ -29,7 +34,10 @@ impl Shares {
                 || settings.automatic_senders > 0 && (had.len()..=usize::from(u8::MAX)).contains(&count)
         };
         let Some(count) = count.filter(may_stay) else {
-            return Self { numbers: had.into_keys().map(|number| (number, number)).collect(), holders: senders };
+            return Self {
+                numbers: had.into_keys().map(|number| (number, number)).collect(),
+                holders: senders,
+            };
         };
         let mut held = vec![None; count];
         for (&number, had) in &had {
@@ -37,7 +45,8 @@ impl Shares {
                 place.get_or_insert(number);
             }
         }
-        let mut others = Vec::from_iter(had.into_keys().filter(|&number| !held.contains(&Some(number)))).into_iter();
+        let mut others =
+            Vec::from_iter(had.into_keys().filter(|&number| !held.contains(&Some(number)))).into_iter();
         held.iter_mut().filter(|it| it.is_none()).for_each(|it| *it = others.next());
         let nobody = SocketAddr::new(senders[0].ip(), 0);
         Self {

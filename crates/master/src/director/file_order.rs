@@ -12,7 +12,10 @@ use reshuffle_wire::{
     file_order::{FileOrderOffer, LineUpId, RANGE_BYTES},
 };
 
-use super::{Director, callers::{Node, NodeKind}};
+use super::{
+    Director,
+    callers::{Node, NodeKind},
+};
 
 impl Director {
     /// The line-up by which this stream should go, if every sender offers the same. While there is no sender, the stream
@@ -57,13 +60,22 @@ impl Director {
         let are_disks_empty = || self.members().all(|(_, slot)| !slot.is_heir);
         // Senders erase dropped samples only by a goal, and a job that reads a part of the corpus may never need the rest.
         let needs_all = || {
- let spec = self.spec(); !spec.has_changed_corpus() && spec.schedule().is_none() && spec.epochs_a_pass() == 1 };
-        if self.state.coming().is_some() || !self.awaits_first_trainers() || !are_disks_empty() || !needs_all() {
+            let spec = self.spec();
+            !spec.has_changed_corpus() && spec.schedule().is_none() && spec.epochs_a_pass() == 1
+        };
+        if self.state.coming().is_some()
+            || !self.awaits_first_trainers()
+            || !are_disks_empty()
+            || !needs_all()
+        {
             return;
         }
         let mut orders = Vec::new();
         for (&link, Node { kind, told, .. }) in &mut self.nodes {
-            if matches!(kind, NodeKind::Sender(_)) && told.welcome && !mem::replace(&mut told.copy_ahead, true) {
+            if matches!(kind, NodeKind::Sender(_))
+                && told.welcome
+                && !mem::replace(&mut told.copy_ahead, true)
+            {
                 orders.push((link, Order::CopyAhead));
             }
         }

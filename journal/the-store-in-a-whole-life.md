@@ -1,0 +1,46 @@
+# The store in a job's whole life
+
+## The problem
+
+The aim is at most 1.05 passes over the store in a job's life, in 0.3 requests a MB, wherever the senders' disks can hold the corpus. It had been checked only for plain epochs.
+`tests/test_store_lives.py` now counts whole lives: four machines with six slices of disk each, and 64 MB of samples of 8 KB in 12 uneven shards. One request a shard is 0.18 a MB there.
+It counts requests for bytes, and leaves out listings and what `index` and `corpus add` read.
+
+## What was wrong, and what each change gained
+
+These are single runs on tars with a manifest, as passes and requests a MB.
+
+| life | before | after | the change |
+|---|---|---|---|
+| the rest of an epoch on empty disks, `peers` | 1.03, 118 | 1.00, 0.18 | Senders mirror for it. The next epoch fetches all that the rest left out, so the whole corpus is needed anyway |
+| half of the corpus is added, `peers` | 1.00, 72 | 1.00, 0.18 | Senders share an added source as they do the first, and mirror it in the epoch that first has it |
+| an early start, `relay` | 2.01, 116 | 1.08, 9.3 | The store serves a sixteenth singly, and then a sixty-fourth of what arrives. Other reads wait for their mirrors |
+| rounds, `peers` | 1.00, 0.18 | the same | None. We had listed rounds as a miss, but they always mirrored |
+| mixes, with eight epochs a pass | new | 1.00, 0.18 | They mirror, and the ranges of the first epoch wait for those mirrors |
+
+Whether to mirror was one setting of the process. It is now told to each corpus, so that an addition can be mirrored while a lost machine's few fetches leave the first corpus alone.
+
+Mirrors have a price in time. The first short epoch of a mix waits for every shard that it touches, which is all of them, and so does a short rest of an epoch. An early start avoids that wait.
+
+## Copying while trainers start
+
+With a manifest, ports stood idle while trainers imported PyTorch, and epoch 0 ended later than with no manifest. [We had ruled out](the-cold-start.md) sending epoch 0 unasked, since a wrong guess reads the store again.
+But a mirror serves any epoch. So while a launched job has empty disks and no goal, the master has senders download their shares. When a goal comes they finish the files that they have begun, and read the rest in ranges.
+So the disks take only what comes during the import, and not the whole corpus.
+
+- A file of over one and a half shares is left out, since its mirror would come through one port. The first limit was half a share. With 16 machines that left out the largest shards, and epoch 0 took 6.8 s.
+- Two files are downloaded at a time. With eight, an early start's first batch came after 6.5 s instead of 4.7.
+- The epoch 0 that then begins unasked costs a resume at another epoch nothing at the store, as the row for a later epoch shows. It uses the link only while nobody else wants it.
+
+## The table
+
+TABLE
+
+## What is left
+
+- **No room for mirrors.** Under `peers` with a manifest, the aim should hold without any. It does for whole epochs and views. The rest of an epoch, an addition and a mix read each sample once, but with a request each.
+  Ranges would bring samples that no worker wants yet. For a rest and an addition, workers would have to take a whole epoch in file order beside what they read, which changes their plans. That was not built. For a mix no way can exist: an epoch's samples are scattered, and nothing has room for the others.
+- **A machine that is replaced, under `peers`.** Its samples are fetched singly where no mirror has them: 1.05 passes and 5.5 requests a MB with a manifest, and 1.01 and 1.9 without. To mirror its share again takes 1.25 passes and 0.24 requests, as `relay` does.
+  We kept the fetches, since trainers wait for them, and at 240 machines a share is 15 slices.
+- **An added source is read by `corpus add` too,** as a corpus is by `index`.
+- **A job that began with one sender keeps one.** That costs time, and no reads.
