@@ -3,7 +3,7 @@
 //! A disk that is nearly full can be written in long runs only if it is freed in long runs, so such
 //! samples should lie side by side. The scheme knows when each will go before it has come.
 
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 
 use crate::{Holding, LastUse, SEGMENTS};
 
@@ -12,7 +12,7 @@ use crate::{Holding, LastUse, SEGMENTS};
 const ENDS_PERCENT: [u32; 3] = [45, 72, 88];
 
 /// When a cohort leaves, counted from the epoch that it comes for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Departure {
     /// On the way to the epoch that is this much later.
     pub epochs: u16,
@@ -35,7 +35,7 @@ impl Cohort {
 }
 
 pub(super) struct Cohorts {
-    bytes_to_come: BTreeMap<Departure, u64>,
+    bytes_to_come: FxHashMap<Departure, u64>,
     ends_passed: usize,
 }
 
@@ -47,9 +47,14 @@ impl Departure {
     /// Trainers read ahead by so many equal bands of a slice's positions.
     pub const BANDS: usize = 16;
 
-    /// The tile of the samples in one band that go to the workers of one column. Column 0 is for samples that stay.
+    /// The tile of the samples in one band that go to the workers of one column. Samples that stay have columns of their own.
     pub fn tile_at(column: usize, band: usize) -> u16 {
         (1 + column * Self::BANDS + band) as u16
+    }
+
+    /// The same for all bands of a column.
+    pub fn of_its_column(self) -> Self {
+        Self { tile: self.tile - self.tile.saturating_sub(1) % Self::BANDS as u16, ..self }
     }
 
     /// For one that goes once it has been trained on.
@@ -69,7 +74,7 @@ impl Departure {
 impl Cohorts {
     /// From the departure and the estimated size of each sample that is to come.
     pub fn of(samples: impl Iterator<Item = (Departure, u64)>) -> Self {
-        let mut bytes_to_come = BTreeMap::new();
+        let mut bytes_to_come = FxHashMap::default();
         for (departure, bytes) in samples {
             *bytes_to_come.entry(departure).or_default() += bytes;
         }

@@ -127,6 +127,7 @@ impl Worker {
         if !state.awaits_drain() {
             state.apply_plan(now, cache);
         }
+        state.foresee_if_due(&mut self.pool);
         self.demands.yields_room = state.goal.is_some_and(|goal| goal.yields_room);
         if let Some(line) = state.shortfall().filter(|_| state.is_at_the_start()) {
             out.fail(format!("worker {} {line}", self.name));
@@ -193,7 +194,8 @@ impl Worker {
             self.receiver.ahead.follow(waits_at, slice, cache);
         }
         self.receiver.fetch_awaited_repeats(now, awaited, cache);
-        let reading = Reading { slice, early_start: state.early_start(), awaited, waits_at };
+        let positions = state.released().map(|slice| &*slice.positions);
+        let reading = Reading { slice, positions, early_start: state.early_start(), awaited, waits_at };
         let due_at = self.receiver.poll(now, reading, cache, out);
         if let Some(task) = self.receiver.peers.next_task() {
             self.pool.submit(Task::FindHolders(Box::new(task)));
