@@ -34,7 +34,7 @@ So the disks take only what comes during the import, and not the whole corpus.
 
 ## The table
 
-TABLE
+Each life was run under `peers` and `relay`, with a manifest and without.
 
 ## What is left
 

@@ -96,6 +96,9 @@ impl Director {
         segment_limit: u32,
     ) -> Vec<(LinkId, Range<u32>)> {
         let Some(delivery) = &mut self.delivery else { return Vec::new() };
+        if delivery.goal.early_start.is_some() && delivery.segments.yields_to_first_reads(now) {
+            return Vec::new();
+        }
         let offer_of = |link: &LinkId| Some((*link, self.nodes[link].kind.report()?.file_order.as_deref()?));
         let mut offers = BTreeMap::from_iter(able.iter().filter_map(offer_of));
         offers.retain(|_, offer| Some(offer.line_up) == delivery.goal.by_files);

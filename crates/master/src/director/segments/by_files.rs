@@ -20,6 +20,8 @@ use crate::director::stopwatch::Stopwatch;
 
 /// A holder that is starting, or starting again, is given so long to say what it has on its disk.
 const WAIT_FOR_A_HOLDER: Duration = ms(3000);
+/// An early start's stream waits so long. Its ranges would otherwise fill the ports just before the first reads are fetched.
+const FIRST_READS_TAKE: Duration = ms(500);
 /// A sender's speed is taken over so much time in which it had work.
 const MEASURE_FOR: Duration = ms(2000);
 /// A sender loses its work to an idle one that was so many times as fast. What it has read ahead is then read
@@ -36,6 +38,8 @@ pub struct ByFiles {
     short_of_holders: Stopwatch,
     /// Runs while a sender has nothing to do.
     one_is_idle: Stopwatch,
+    /// Runs from the beginning of an early start.
+    first_reads: Stopwatch,
 }
 
 #[derive(Default)]
@@ -62,6 +66,12 @@ impl SegmentScheduler {
     pub fn by_files(stream_bytes: u64) -> Self {
         let chunk_segments = (RANGE_BYTES * u64::from(SEGMENTS)).div_ceil(stream_bytes.max(1));
         Self::with(chunk_segments.min(SEGMENTS.into()) as u32, CHUNKS_A_SENDER)
+    }
+
+    /// Whether the ports are still left to the first reads of an early start.
+    pub fn yields_to_first_reads(&mut self, now: Time) -> bool {
+        self.by_files.first_reads.run_while(now, true);
+        !self.by_files.first_reads.has_run_for(now, FIRST_READS_TAKE)
     }
 
     /// `offers` are those of all senders that can send, of which only the `ready` ones can be given work now.
