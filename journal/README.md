@@ -724,11 +724,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Refill from peers](refill-from-peers.md)
 - [The cold start, against WebDataset](the-cold-start.md)
+- [The store in a job's whole life](the-store-in-a-whole-life.md)
 - [A slow disk among peers](a-slow-disk.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
 - [Waits as they happen](waits-as-they-happen.md)
 - [Direct writes](direct-writes.md)
 - [Lanes](lanes.md)
+- [Warm lanes](warm-lanes.md): where a worker spends its CPU on long samples, the cipher, and checksums for reading back
+- [Long samples on a cold disk](cold-long-samples.md): why an epoch had got slower, and reading past the cache
 - [Reading ahead for peers, and padded writes](reading-ahead-for-peers-and-padded-writes.md)
 - [The bookkeeping of short samples](the-bookkeeping-of-short-samples.md)
 - [Tiles](tiles.md)

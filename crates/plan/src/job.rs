@@ -90,6 +90,11 @@ impl JobSpec {
         weights.map(|it| Weight::ONE.millionths().div_ceil(it.millionths()).into()).max().unwrap_or(1)
     }
 
+    /// Whether one delivery brings every sample to some worker.
+    pub fn delivers_all_at_once(&self) -> bool {
+        self.rounds() == 1 && self.schedule().is_none() && self.epochs_a_pass() == 1
+    }
+
     /// What trainers read in an average epoch. Under mixes, in one of the heaviest.
     pub fn epoch_bytes(&self) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.bytes() };
