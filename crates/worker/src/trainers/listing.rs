@@ -28,11 +28,11 @@ use crate::{
 /// Each takes a few lookups that miss the processor's cache, so these are some milliseconds.
 pub const POSITIONS_A_TURN: usize = 32_768;
 /// While the slice arrives, each step of a handshake or a request waits for a turn to end.
-const AHEAD_A_TURN: usize = 8192;
+const AHEAD_A_TURN: usize = 4096;
 /// So few of the store's rows are quicker looked up than found by a pass over all.
 const FEW_ROWS_DIVISOR: usize = 6;
 /// Most are of other slices, and cost one lookup.
-const DEPARTURES_A_TURN: usize = 32_768;
+const DEPARTURES_A_TURN: usize = 16_384;
 /// Fewer are not worth a task.
 const LEAST_ARRIVALS: usize = 4096;
 /// Trainers read in order, so these are listed together with one that is asked for.

@@ -10,7 +10,7 @@ use super::rounds::EXPIRED;
 /// Samples are sorted only into regions of the data file, and each check puts its own in order.
 const REGION_BYTES: u64 = 8 << 20;
 /// How many samples one turn of the loop looks up.
-const FILED_A_TURN: usize = 8 << 10;
+const FILED_A_TURN: usize = 4 << 10;
 
 /// A sample may be listed twice, or though it has gone.
 #[derive(Default)]
