@@ -30,7 +30,7 @@ impl Coldness {
         self.0.store(WARM_AFTER_RUNS, Relaxed);
     }
 
-    /// Reads those long samples that the cache lacks, and returns which buffers that has filled. After a failure none counts
+    /// Reads those samples that the cache lacks, if they are long on average, and returns which buffers that has filled. After a failure none counts
     /// as filled, and the reads through the cache tell what is wrong.
     pub fn read(
         &self,
@@ -42,9 +42,12 @@ impl Coldness {
         let middle =
             |it: &ReadySample| it.extents().iter().max_by_key(|it| it.1).map_or(0, |&(at, len)| at + len / 2);
         let are_cached = are_cached(&files.data, &Vec::from_iter(samples.iter().map(middle)));
+        // A few short ones go along, since their waits would start the hints, which read everything again.
+        let are_long =
+            samples.iter().map(ReadySample::size).sum::<usize>() >= LONG_SAMPLE_BYTES * samples.len();
         let (mut pieces, mut are_filled) = (Vec::new(), Vec::new());
         for ((sample, buffer), is_cached) in samples.iter().zip(buffers).zip(are_cached) {
-            let is_read = !is_cached && sample.size() >= LONG_SAMPLE_BYTES && sample.size() == buffer.len();
+            let is_read = !is_cached && are_long && sample.size() == buffer.len();
             let mut rest = &mut buffer[..];
             let extents = sample.extents().iter().filter(|_| is_read);
             pieces.extend(extents.filter_map(|&(at, len)| Some((at, rest.split_off_mut(..len as usize)?))));

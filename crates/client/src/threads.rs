@@ -8,12 +8,7 @@ use std::{collections::VecDeque, mem::MaybeUninit, sync::Arc, thread};
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use reshuffle_direct::Reader;
 
-use crate::{
-    cold::{Coldness, LONG_SAMPLE_BYTES},
-    fork::between_forks,
-    ready::ReadySample,
-    slice::Slice,
-};
+use crate::{cold::Coldness, fork::between_forks, ready::ReadySample, slice::Slice};
 
 /// A run is one thread's task. It is long enough to hide the cost of waking the thread, and is hashed while it is
 /// still in the processor's cache.
@@ -103,8 +98,7 @@ impl<B: Buffer> ReadThreads<B> {
         while self.has_room() {
             let coming = self.expected.range(self.begun..).copied();
             let Some((_, size)) = coming.clone().next().and_then(|it| self.slice.peek(it)) else { break };
-            let is_cold = size >= LONG_SAMPLE_BYTES && self.coldness.is_cold();
-            let run_bytes = if is_cold { COLD_RUN_BYTES } else { RUN_BYTES };
+            let run_bytes = if self.coldness.is_cold() { COLD_RUN_BYTES } else { RUN_BYTES };
             let mut positions = Vec::from_iter(coming.take((run_bytes / size.max(1) + 1).min(RUN_SAMPLES)));
             let ready = self.slice.ready(&positions, run_bytes);
             if ready.is_empty() {

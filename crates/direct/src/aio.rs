@@ -8,6 +8,7 @@ use std::{
     cell::RefCell,
     fs::File,
     io,
+    ops::Range,
     os::{fd::AsRawFd, unix::fs::FileExt},
     ptr,
 };
@@ -31,6 +32,14 @@ struct Request {
     bytes: u64,
     offset: u64,
     flags: [u64; 2],
+}
+
+impl Request {
+    fn new(slot: usize, opcode: u16, file: &File, memory: *mut u8, len: usize, offset: u64) -> Self {
+        let (tag, descriptor, address, bytes) =
+            (slot as u64, file.as_raw_fd() as u32, memory as u64, len as u64);
+        Self { tag, opcode, descriptor, address, bytes, offset, ..Self::default() }
+    }
 }
 
 /// `struct io_event`.
@@ -78,18 +87,27 @@ impl Context {
         is_made.then(|| Self { id, requests: (0..slots).map(|_| Request::default()).collect() })
     }
 
+    /// Begins a read of each (offset, range of the memory) in the slots from the first on. One call takes all, so the kernel
+    /// joins neighbours and signals the device once. Returns how many have begun.
+    ///
     /// # Safety
     ///
-    /// The memory must be left alone until [`Self::wait`] has returned this slot, or the context is dropped.
-    pub unsafe fn begin_read(
+    /// Each range must be left alone until [`Self::wait`] has returned its slot, or the context is dropped.
+    pub unsafe fn begin_reads(
         &mut self,
-        slot: usize,
         file: &File,
-        into: &mut [u8],
-        offset: u64,
-    ) -> io::Result<()> {
-        // SAFETY: the caller keeps the memory.
-        unsafe { self.submit(slot, READ, file, into.as_mut_ptr(), into.len(), offset) }
+        memory: &mut [u8],
+        reads: impl Iterator<Item = (u64, Range<usize>)>,
+    ) -> usize {
+        let mut requests = Vec::new();
+        for ((slot, request), (offset, range)) in self.requests.iter_mut().enumerate().zip(reads) {
+            let into = &mut memory[range];
+            *request = Request::new(slot, READ, file, into.as_mut_ptr(), into.len(), offset);
+            requests.push(&raw mut *request);
+        }
+        // SAFETY: the kernel writes only to the requests and to the memory, which the caller keeps.
+        let begun = unsafe { libc::syscall(libc::SYS_io_submit, self.id, requests.len(), requests.as_ptr()) };
+        usize::try_from(begun).unwrap_or(0)
     }
 
     /// # Safety
@@ -115,10 +133,7 @@ impl Context {
         len: usize,
         offset: u64,
     ) -> io::Result<()> {
-        let (tag, descriptor, address, bytes) =
-            (slot as u64, file.as_raw_fd() as u32, memory as u64, len as u64);
-        self.requests[slot] =
-            Request { tag, opcode, descriptor, address, bytes, offset, ..Request::default() };
+        self.requests[slot] = Request::new(slot, opcode, file, memory, len, offset);
         let requests = [&raw mut self.requests[slot]];
         // SAFETY: the kernel writes only to the request and to the memory, which the caller keeps.
         match unsafe { libc::syscall(libc::SYS_io_submit, self.id, 1_usize, requests.as_ptr()) } {

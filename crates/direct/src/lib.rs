@@ -25,7 +25,7 @@ pub mod aio {
             None
         }
 
-        pub unsafe fn begin_read(&mut self, _: usize, _: &File, _: &mut [u8], _: u64) -> io::Result<()> {
+        pub unsafe fn begin_reads(&mut self, _: &File, _: &mut [u8], _: impl Iterator) -> usize {
             match *self {}
         }
 

@@ -4,7 +4,7 @@ use std::{fs::File, io, mem::MaybeUninit, ops::Range, os::unix::fs::FileExt};
 
 use crate::{BLOCK_BYTES, HugePages, aio::Context};
 
-const SLOTS: usize = 32;
+const SLOTS: usize = 64;
 /// Two such requests fit in the memory, wherever in a block they begin.
 const MOST_REQUEST_BYTES: usize = (1 << 20) - BLOCK_BYTES as usize;
 
@@ -94,12 +94,12 @@ impl Reader {
                 request.finish(read, memory)
             });
         };
-        let mut begun = 0;
-        let mut outcome = requests.iter().try_for_each(|request| {
-            // SAFETY: the blocks are not touched again until the request has ended, which is awaited below.
-            unsafe { context.begin_read(begun, file, &mut memory[request.blocks.clone()], request.offset) }
-                .map(|()| begun += 1)
-        });
+        // SAFETY: a request's blocks are not touched again until it has ended, which is awaited below.
+        let begun = unsafe {
+            context.begin_reads(file, memory, requests.iter().map(|it| (it.offset, it.blocks.clone())))
+        };
+        let mut outcome =
+            if begun == requests.len() { Ok(()) } else { Err(io::Error::other("a read was refused")) };
         for _ in 0..begun {
             let (slot, read) = context.wait();
             outcome = outcome.and(requests[slot].finish(read, memory));
