@@ -54,3 +54,16 @@ def test_a_restarted_worker_finds_damage_that_nobody_asks_about(up, tmp_path):
     cluster.restart("w1")
     wait_until(lambda: cluster.worker_status("w1")["damaged_samples"] >= len(corpus), "all are found")
     assert_whole(cluster.epoch(1), corpus)
+
+
+def test_rot_in_long_samples_is_found_by_their_checksums_and_mended_before_the_release(up, tmp_path):
+    corpus = write_corpus(tmp_path / "long", 60, 200_000)
+    cluster = up(2, "--disk", 1 << 30, corpus=tmp_path / "long")
+    cluster.epoch(0)
+    rot(cluster, "w1")
+    cluster.epoch(1)
+    part = cluster.epoch(2)["w1"]
+
+    assert cluster.worker_status("w1")["damaged_samples"] >= len(part)
+    cluster.kill("s0")
+    assert list(part) == [corpus[key] for key in part.keys]

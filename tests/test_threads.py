@@ -251,3 +251,19 @@ def test_a_buffer_is_made_in_pinned_memory_but_not_in_a_loaders_process(monkeypa
         if torch.cuda.is_available()
         else asked == [True] * 2
     )
+
+
+def test_long_samples_that_the_cache_lacks_are_read_whole_and_a_damaged_one_is_repaired(up, tmp_path):
+    corpus = write_corpus(tmp_path / "long", 300, 200_000)
+    cluster = up(1, corpus=tmp_path / "long")
+    dataset = dataset_at(cluster, discard=False)
+    expected = planned(dataset, corpus)
+    with data_file(cluster, "w0").open("r+b") as file:
+        offset = file.read().index(
+            corpus[max((key for key, _ in expected[200:]), key=lambda it: len(corpus[it]))]
+        )
+        os.pwrite(file.fileno(), bytes(100), offset + 5000)
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    assert list(chain(*batches(dataset))) == expected
+    assert cluster.worker_status("w0")["damaged_samples"] == 1

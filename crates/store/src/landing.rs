@@ -20,6 +20,7 @@ use reshuffle_plan::{Cohort, Departure, RecordId, RecordLabel};
 use rustc_hash::FxHashMap;
 
 use crate::{
+    checksums::Checksum,
     data,
     disk::{DEVICE_BLOCK_BYTES, Disk, File, Stretch, whole_pages},
     error::Rejected,
@@ -76,6 +77,7 @@ struct Taken {
 pub struct Landed {
     label: RecordLabel,
     original_size: OriginalSize,
+    checksum: Option<Box<Checksum>>,
     ticket: u64,
     landing: Landing,
 }
@@ -145,7 +147,14 @@ impl Landing {
             let (label, ticket) = (sample.label().clone(), place?.0);
             self.ground().taken.entry(ticket).and_modify(|taken| taken.is_written = true);
             let original_size = OriginalSize::of(&label, sample.bytes(), true);
-            Some(Landed { label, original_size, ticket, landing: self.clone() }).filter(|_| is_written)
+            Some(Landed {
+                label,
+                original_size,
+                checksum: sample.checksum().map(Box::new),
+                ticket,
+                landing: self.clone(),
+            })
+            .filter(|_| is_written)
         };
         samples.iter().zip(places).map(landed).collect()
     }
@@ -316,6 +325,7 @@ impl Store {
         let extents = taken.ok_or(Rejected::NoRoom)?.extents;
         self.lent_bytes -= total_len(&extents);
         self.remove_any_copy_of(sample.label.record);
+        self.keep_checksum(sample.label.record, sample.checksum.as_deref().copied());
         self.hold(sample.label.clone(), extents, sample.original_size, cohort, Some(round))
     }
 

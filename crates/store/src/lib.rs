@@ -25,6 +25,7 @@
 //! unsynced writes a crash keeps, it can only add or lose unsynced samples.
 
 mod blocking;
+mod checksums;
 mod claims;
 mod data;
 mod disk;
@@ -54,6 +55,7 @@ mod verified;
 mod writeback;
 
 pub use blocking::BlockingStore;
+pub use checksums::Checksum;
 pub use disk::{
     Disk, File, FileSystem, FolderDisk, MemoryDisk, READ_ERRORS_MAY_LAST, Snapshot, Stretch, file_system_of,
     free_bytes,

@@ -3,17 +3,22 @@
 
 use std::{io, ops::Range};
 
+use reshuffle_marks::mark;
 use reshuffle_plan::hash::hash_each;
+use twox_hash::XxHash3_128;
 
-use crate::disk::{DEVICE_BLOCK_BYTES, Disk};
+use crate::{
+    checksums::Checksum,
+    disk::{DEVICE_BLOCK_BYTES, Disk},
+};
 
 /// The longest read.
 const READ_BYTES: u64 = 1 << 20;
 /// Samples that lie closer than this are read together with what is between them.
 const NEAR_BYTES: u64 = 32 << 10;
 
-/// A sample's extents, and the hash that it should have.
-pub(crate) type Expected<'a> = (&'a [(u64, u64)], &'a [u8; 32]);
+/// A sample's extents, the hash that it should have, and the checksum that it had with that hash.
+pub(crate) type Expected<'a> = (&'a [(u64, u64)], &'a [u8; 32], Option<&'a Checksum>);
 
 /// Nothing reads ahead beneath the cache, so this does. It is quickest for samples in the order of their offsets.
 pub(crate) struct DeviceReader<'a> {
@@ -44,9 +49,13 @@ impl<'a> DeviceReader<'a> {
     /// As [`Self::has_hash`] for each. Samples that one read has brought are hashed side by side.
     pub fn have_hashes(&mut self, mut samples: &[Expected]) -> Vec<io::Result<bool>> {
         let mut outcomes = Vec::with_capacity(samples.len());
-        while let Some((&(extents, hash), rest)) = samples.split_first() {
-            outcomes.push(self.has_hash(extents, hash));
-            let bytes = Vec::from_iter(rest.iter().map_while(|(extents, _)| self.ahead.whole(extents)));
+        while let Some((&(extents, hash, checksum), rest)) = samples.split_first() {
+            outcomes.push(match checksum.map(|it| self.has_checksum(extents, hash, it)) {
+                None | Some(Ok(false)) => self.has_hash(extents, hash),
+                Some(outcome) => outcome,
+            });
+            let unsummed = rest.iter().take_while(|(.., checksum)| checksum.is_none());
+            let bytes = Vec::from_iter(unsummed.map_while(|(extents, ..)| self.ahead.whole(extents)));
             outcomes.extend(hash_each(&bytes).into_iter().zip(rest).map(|(found, it)| Ok(found == *it.1)));
             samples = &rest[bytes.len()..];
         }
@@ -56,6 +65,24 @@ impl<'a> DeviceReader<'a> {
     /// Bytes beyond the file's end do not have the hash.
     pub fn has_hash(&mut self, extents: &[(u64, u64)], hash: &[u8; 32]) -> io::Result<bool> {
         let mut hasher = blake3::Hasher::new();
+        Ok(self.read(extents, |bytes| _ = hasher.update(bytes))? && hasher.finalize() == *hash)
+    }
+
+    fn has_checksum(
+        &mut self,
+        extents: &[(u64, u64)],
+        hash: &[u8; 32],
+        checksum: &Checksum,
+    ) -> io::Result<bool> {
+        let mut hasher = XxHash3_128::new();
+        let has_it = self.read(extents, |bytes| hasher.write(bytes))?
+            && Checksum::binding(hasher.finish_128(), hash) == *checksum;
+        mark!("a sample is read back by its checksum", has_it);
+        Ok(has_it)
+    }
+
+    /// Shows `take` the sample's bytes in order. Returns whether the file has them all.
+    fn read(&mut self, extents: &[(u64, u64)], mut take: impl FnMut(&[u8])) -> io::Result<bool> {
         for (nth, &(offset, len)) in extents.iter().enumerate() {
             let mut rest = offset..offset + len;
             while !rest.is_empty() {
@@ -63,11 +90,11 @@ impl<'a> DeviceReader<'a> {
                 if bytes.is_empty() {
                     return Ok(false);
                 }
-                hasher.update(bytes);
+                take(bytes);
                 rest.start += bytes.len() as u64;
             }
         }
-        Ok(hasher.finalize() == *hash)
+        Ok(true)
     }
 
     /// At least the first byte of the range, unless the file ends before it.

@@ -80,6 +80,7 @@ impl Store {
             space: claims.data_space,
             runs: Default::default(),
             landing: Default::default(),
+            checksums: Default::default(),
             lent_bytes: 0,
             writeback: Default::default(),
             held: claims.undisputed,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use reshuffle_plan::{Cohort, RecordId, RecordLabel, SampleId};
 
 use crate::{
+    checksums::{Checksum, Checksums},
     data,
     draft::Draft,
     error::{DiskError, Rejected},
@@ -45,6 +46,7 @@ pub struct Store {
     pub(crate) space: Space,
     pub(crate) runs: Runs,
     pub(crate) landing: Landing,
+    pub(crate) checksums: Checksums,
     /// In `space` this counts as taken.
     pub(crate) lent_bytes: u64,
     pub(crate) writeback: Writeback,
@@ -267,6 +269,7 @@ impl Store {
     /// Places a sample, behind the last of its cohort where there is room, and adds it to the next write.
     /// Any earlier copy or draft of it is removed.
     pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {
+        self.keep_checksum(sample.label().record, sample.checksum());
         let (label, bytes) = sample.into_parts();
         let extents = self.allocate(&label, cohort)?;
         let original_size = OriginalSize::of(&label, &bytes, true);
@@ -407,14 +410,26 @@ impl Store {
 
     /// Leaves out the samples that are not written.
     pub fn begin_check(&self, samples: &[RecordId], source: Source, round: Round) -> CheckTask {
-        let mut copies = Vec::with_capacity(samples.len());
-        copies.extend(samples.iter().filter_map(|&sample| self.written(sample)));
-        CheckTask { copies, source, round }
+        let mut task = CheckTask {
+            copies: Vec::with_capacity(samples.len()),
+            checksums: Default::default(),
+            source,
+            round,
+        };
+        samples.iter().for_each(|&sample| _ = self.check_in(&mut task, sample));
+        task
+    }
+
+    pub(crate) fn keep_checksum(&mut self, record: RecordId, checksum: Option<Checksum>) {
+        if let Some(checksum) = checksum {
+            self.checksums.add(record, checksum, |record| self.held.peek(record).is_some());
+        }
     }
 
     /// Adds the sample to the task, if it is written. Returns its size.
     pub fn check_in(&self, task: &mut CheckTask, sample: RecordId) -> u64 {
         task.copies.extend(self.written(sample));
+        task.checksums.extend(self.checksums.get(sample).map(|it| (sample, it)));
         self.size_of(sample).unwrap_or(0)
     }
 

@@ -6,6 +6,8 @@ use reshuffle_plan::{
     hash::{hash, hash_each},
 };
 
+use crate::checksums::Checksum;
+
 /// Bytes, and the hash that they have.
 pub struct Hashed {
     bytes: Bytes,
@@ -30,6 +32,8 @@ impl From<Bytes> for Hashed {
 pub struct Verified {
     label: RecordLabel,
     bytes: Bytes,
+    /// Made while the bytes are still in the core's cache. It is boxed since most samples are short, and have none.
+    checksum: Option<Box<Checksum>>,
 }
 
 impl Verified {
@@ -37,14 +41,22 @@ impl Verified {
     pub fn check(label: impl Into<RecordLabel>, bytes: impl Into<Hashed>) -> Result<Self, RecordLabel> {
         let (label, Hashed { bytes, hash }) = (label.into(), bytes.into());
         let matches = (bytes.len() as u64, hash) == (label.size, label.hash);
-        if matches { Ok(Self { label, bytes }) } else { Err(label) }
+        if matches { Ok(Self::new(label, bytes)) } else { Err(label) }
     }
 
     /// For an XOR that was just made. Nothing else can vouch for it, and no trainer is ever given one.
     pub fn xor(record: RecordId, bytes: impl Into<Hashed>) -> Self {
         assert!(record.is_xor(), "a sample is judged by its label");
         let Hashed { bytes, hash } = bytes.into();
-        Self { label: RecordLabel { record, size: bytes.len() as u64, hash, key: Default::default() }, bytes }
+        Self::new(RecordLabel { record, size: bytes.len() as u64, hash, key: Default::default() }, bytes)
+    }
+
+    fn new(label: RecordLabel, bytes: Bytes) -> Self {
+        Self { checksum: Checksum::of(&bytes, &label.hash).map(Box::new), label, bytes }
+    }
+
+    pub(crate) fn checksum(&self) -> Option<Checksum> {
+        self.checksum.as_deref().copied()
     }
 
     pub fn label(&self) -> &RecordLabel {

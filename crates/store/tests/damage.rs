@@ -278,3 +278,26 @@ fn a_store_grows_by_what_it_needs_first_and_leaves_the_last_room_otherwise() {
         assert_eq!((store.capacity_bytes(), grown.refusal.is_some()), (expected, needed > expected));
     }
 }
+
+#[test]
+fn a_long_sample_is_read_back_by_its_checksum_which_passes_no_damage() {
+    const LONG: usize = 1_200_000;
+    const MARK: &str = "a sample is read back by its checksum";
+    let disk = MemoryDisk::new();
+    let mut store = open(&disk);
+    for (id, size) in [LONG, SIZE, LONG, 40_000, LONG, SIZE].into_iter().enumerate() {
+        put(&mut store, id as u64, size);
+    }
+    store.sync().unwrap();
+    // A restarted worker has no checksums.
+    assert!(open(&disk).verify(0) && !reshuffle_marks::take().contains(MARK));
+    for (id, at) in [(2, LONG - 1), (3, 0), (5, 7)] {
+        disk.flip_byte_beneath_the_cache(store.extents_of(SampleId(id)).unwrap()[0].0 + at as u64);
+    }
+    let checked = store
+        .begin_check(&[0, 1, 2, 3, 4, 5].map(|id| SampleId(id).into()), Source::Device, Round::MAX)
+        .run(&disk);
+    store.finish_check(checked);
+    assert_eq!(ids(&store), [0, 1, 4]);
+    assert!(reshuffle_marks::take().contains(MARK) || !cfg!(debug_assertions));
+}

@@ -5,8 +5,10 @@
 use std::{borrow::Cow, io};
 
 use reshuffle_plan::{RecordId, RecordKey, RecordLabel, SampleId};
+use rustc_hash::FxHashMap;
 
 use crate::{
+    checksums::Checksum,
     data,
     disk::{Disk, File},
     holdings::{Held, Round},
@@ -118,6 +120,7 @@ fn by_slot(copies: &[Held]) -> Vec<(Slot, u32)> {
 #[derive(Debug)]
 pub struct CheckTask {
     pub(crate) copies: Vec<Held>,
+    pub(crate) checksums: FxHashMap<RecordId, Checksum>,
     pub(crate) source: Source,
     pub(crate) round: Round,
 }
@@ -155,7 +158,7 @@ impl CheckTask {
     }
 
     pub fn run(self, disk: &dyn Disk) -> Checked {
-        let Self { mut copies, source, round } = self;
+        let Self { mut copies, checksums, source, round } = self;
         // Each of the two files is read from front to back.
         copies.sort_by_cached_key(|held| held.slot.start);
         let mut index = Reader::expecting(disk, copies.iter().map(|held| held.slot));
@@ -168,17 +171,19 @@ impl CheckTask {
             }
         }
         to_hash.sort_by_cached_key(|(held, _)| held.extents.first().map(|&(offset, _)| offset));
-        let expected = Vec::from_iter(to_hash.iter().map(|(held, hash)| (&held.extents[..], hash)));
+        let expected = Vec::from_iter(
+            to_hash.iter().map(|(held, hash)| (&held.extents[..], hash, checksums.get(&held.sample))),
+        );
         let outcomes = match source {
             Source::PageCache => {
                 let mut chunk = Vec::new();
                 expected
                     .iter()
-                    .map(|(extents, hash)| data::has_hash(disk, extents, hash, &mut chunk))
+                    .map(|(extents, hash, _)| data::has_hash(disk, extents, hash, &mut chunk))
                     .collect()
             }
             Source::Device => {
-                let extents = expected.iter().flat_map(|(extents, _)| extents.iter().copied());
+                let extents = expected.iter().flat_map(|(extents, ..)| extents.iter().copied());
                 DeviceReader::expecting(disk, extents).have_hashes(&expected)
             }
         };

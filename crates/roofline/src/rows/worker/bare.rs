@@ -16,6 +16,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use reshuffle_plan::hash::hash_each;
+use reshuffle_store::Checksum;
 
 use crate::{
     bare::{self, Cipher, Rate},
@@ -151,6 +152,7 @@ impl Lane {
     /// The file has room for two slices, and each is synced once it is whole.
     fn store(&mut self) -> io::Result<()> {
         let hashes = hash_each(&Vec::from_iter(self.piece.chunks(self.part_bytes)));
+        self.piece.chunks(self.part_bytes).for_each(|part| _ = black_box(Checksum::of(part, &[0; 32])));
         let mut records = vec![0; hashes.len() * RECORD_BYTES];
         for (record, hash) in records.chunks_mut(RECORD_BYTES).zip(&hashes) {
             record[..hash.len()].copy_from_slice(hash);
@@ -180,7 +182,10 @@ impl Lane {
             let padding = self.spare.as_ptr().align_offset(ALIGNMENT);
             let blocks = &mut self.spare[padding..][..self.piece.len().next_multiple_of(ALIGNMENT)];
             self.device.read_exact_at(blocks, offset - offset % ALIGNMENT as u64)?;
-            black_box(hash_each(&Vec::from_iter(blocks[..self.piece.len()].chunks(self.part_bytes))));
+            let parts = blocks[..self.piece.len()].chunks(self.part_bytes);
+            black_box(hash_each(&Vec::from_iter(
+                parts.filter(|it| black_box(Checksum::of(it, &[0; 32])).is_none()),
+            )));
         }
         Ok(())
     }
