@@ -259,11 +259,8 @@ def test_long_samples_that_the_cache_lacks_are_read_whole_and_a_damaged_one_is_r
     dataset = dataset_at(cluster, discard=False)
     expected = planned(dataset, corpus)
     with data_file(cluster, "w0").open("r+b") as file:
-        offset = file.read().index(
-            corpus[max((key for key, _ in expected[200:]), key=lambda it: len(corpus[it]))]
-        )
-        os.pwrite(file.fileno(), bytes(100), offset + 5000)
+        os.pwrite(file.fileno(), bytes(32), file.read().index(expected[250][1][:32]))
         os.fsync(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     assert list(chain(*batches(dataset))) == expected
-    assert cluster.worker_status("w0")["damaged_samples"] == 1
+    wait_until(lambda: cluster.worker_status("w0")["damaged_samples"] == 1, "the damage has been counted")
