@@ -2,7 +2,7 @@
 
 import re
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 
 import pytest
 import torch
@@ -206,39 +206,45 @@ def test_a_count_behind_a_wrapper_and_a_finished_pass_are_held_to_their_mixes(la
         load_loader_state(other, bare.state_dict())
 
 
-def save_apart(folder, rank, socket):
-    """Rank 1 has begun epoch 1, and rank 0 has not."""
-    stream = Stream(Dataset(socket, tail="uneven", timeout=PATIENCE_S), laggards="raise")
-    stream.commit(list(islice(stream.marked(), 15 + 2 * rank))[-1][1])
-    own = stream.state_dict()
-    stream.gather()
-    torch.save([own, stream.state_dict()], folder / f"state-{rank}")
+def marked_reader(kind, socket, **options):
+    dataset = Dataset(socket, tail="pad", timeout=PATIENCE_S, **options)
+    return Stream(dataset, laggards="raise") if kind is Stream else EpochLoader(DataLoader(dataset, 1))
+
+
+def save_apart(kind, folder, rank, socket):
+    """Both have read into epoch 1, but only rank 1 has committed some of it."""
+    reader = marked_reader(kind, socket)
+    pairs = chain.from_iterable(reader.marked() for _ in range(2))
+    reader.commit(list(islice(pairs, 18))[14 + 2 * rank][1])
+    own = reader.state_dict()
+    reader.gather()
+    torch.save([own, reader.state_dict()], folder / f"state-{rank}")
     dist.barrier()
-    stream.close()
+    if kind is Stream:
+        reader.close()
 
 
-def test_one_ranks_commit_begins_an_epoch_for_all(up, sources, tmp_path):
-    def start(*mixes):
-        cluster = up(
-            1, *(it for name, at in sources.items() for it in ("--source", f"{name}={at}")), *flags_of(*mixes)
-        )
-        return cluster.socket("w0")
+@pytest.fixture
+def start(sources, tmp_path):
+    """`start(*mixes)` gives a job with one worker, which has the same disk each time."""
+    named = [it for name, at in sources.items() for it in ("--source", f"{name}={at}")]
+    return lambda *mixes: Cluster(None, tmp_path / "run", 1, *named, *flags_of(*mixes))
 
-    run_group(tmp_path, partial(save_apart, tmp_path), [start(FIRST)] * 2)
-    socket = start(FIRST, f"{LATE}@1ep")
-    streams = [Stream(Dataset(socket, tail="uneven", local=(it, 2)), laggards="raise") for it in range(2)]
+
+@pytest.mark.parametrize("kind", [Stream, EpochLoader])
+def test_one_ranks_commit_begins_an_epoch_for_all(start, tmp_path, kind):
+    with start(FIRST) as cluster:
+        run_group(tmp_path, partial(save_apart, kind, tmp_path), [cluster.socket("w0")] * 2)
     (behind, gathered), (ahead, _) = (torch.load(tmp_path / f"state-{it}") for it in range(2))
-    streams[0].load_state_dict(behind)
-    for stream, state in zip(streams, [gathered, ahead], strict=True):
-        with refused(SAVED_FLAGS, 2):
-            stream.load_state_dict(state)
+    with start(FIRST, f"{LATE}@1ep") as cluster:
+        readers = [marked_reader(kind, cluster.socket("w0"), local=(it, 2)) for it in range(2)]
+        readers[0].load_state_dict(behind)
+        for reader, state in zip(readers, [gathered, ahead], strict=True):
+            with refused(SAVED_FLAGS, 2):
+                reader.load_state_dict(state)
 
 
-def test_a_trainer_that_outlives_its_launch_is_held_to_its_mixes(sources, tmp_path):
-    def start(*mixes):
-        named = [it for name, at in sources.items() for it in ("--source", f"{name}={at}")]
-        return Cluster(None, tmp_path / "run", 1, *named, *flags_of(*mixes))
-
+def test_a_trainer_that_outlives_its_launch_is_held_to_its_mixes(start):
     with start(FIRST) as cluster:
         loader = ByEpochLoader(Dataset(cluster.socket("w0"), tail="pad", timeout=PATIENCE_S))
         assert len(list(islice(loader.batches(), 8))) == 8

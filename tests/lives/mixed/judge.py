@@ -42,6 +42,7 @@ class Takedown(NamedTuple):
 class Judge:
     def __init__(self, sources: dict[str, list[str]], *, has_bad_samples: bool) -> None:
         self.sources = sources
+        """With any that may be added."""
         self.bad = {key for keys in sources.values() for key in keys if has_bad_samples and is_bad(key)}
         self.takedowns: list[Takedown] = []
         self._epochs: dict[str, Steps] = {}

@@ -16,9 +16,9 @@ from cluster import TORCH_VARIABLES, Process, Site, free_port, output_of, wait_u
 from .judge import Batch, Judge, Past, Takedown
 from .lines import KINDS, first_line, next_line
 from .model import EPOCH_STEPS, READERS, Line, Steps
-from .plan import WAYS, Plan
+from .plan import ADDED_SOURCE, FIRST_SOURCES, WAYS, Plan
 
-SIZES = {"web": [600, 717], "code": [120, 143], "math": [48, 71]}
+SIZES = {"web": [600, 717], "code": [120, 143], "math": [48, 71], "news": [60, 95]}
 # It stands for torchrun: the ranks get the variables that `run` has given it.
 LAUNCHER = ["sh", "-c", 'env -0 > "$0.new" && mv "$0.new" "$0" && read -r _']
 
@@ -30,11 +30,15 @@ class MixedLife:
         self.on_error = random.choice(["raise", "skip", "replace"])
         sources = {name: self.write(name, random.choice(sizes)) for name, sizes in SIZES.items()}
         self.judge = Judge(sources, has_bad_samples=self.on_error != "raise")
-        self.corpus = [*(f"--source={it}={folder / it}" for it in sources), f"--manifest={folder}/kept/job"]
+        self.corpus = [
+            *(f"--source={it}={folder / it}" for it in FIRST_SOURCES),
+            f"--manifest={folder}/kept/job",
+        ]
+        self.sources = FIRST_SOURCES
         self.job = ["--job=life", f"--readers={READERS}", f"--seed={seed}", *self.corpus]
         self.has_sampler = self.way != "trainer" and random.random() < 0.7
         self.checkpoints: dict[Path, Past] = {}
-        self.launches = self.refusals = 0
+        self.launches = 0
 
     def live(self, launches: int) -> None:
         (self.folder / "kept").mkdir()
@@ -53,7 +57,7 @@ class MixedLife:
         random, paths = self.random, list(self.checkpoints)
         saved = self.checkpoints[path := random.choice([paths[-1], random.choice(paths)])]
         kind = random.choice([*KINDS, "another branch's"])
-        line = next_line(random, kind, saved.line, saved.begun)
+        line = next_line(random, kind, saved.line, saved.begun, self.sources)
         if kind not in KINDS:
             line = self.checkpoints[random.choice(paths)].line
         print(
@@ -70,9 +74,9 @@ class MixedLife:
             "".join(random.sample("abcde", machines)),
             random.choice(["peers", "peers", "relay"]),
         )
-        keys = [key for it in self.judge.sources.values() for key in random.sample(it, 2)]
+        keys = [key for it in FIRST_SOURCES for key in random.sample(self.judge.sources[it], 2)]
+        adds = ADDED_SOURCE not in self.sources and random.random() < 0.3
         moment = random.choice(["before", "at the launch", "in training", "in a pause", *["never"] * 4])
-        moment = "never"  # until `takedown`
         delay_s, victim, ends_well = random.random(), random.randrange(3 * machines), random.random() < 0.5
         print(f"{hosts} x {local_ranks} over {transport}, takedown: {moment}, victim {victim}", line, plan)
 
@@ -89,6 +93,8 @@ class MixedLife:
             training = threads.submit(self.train, plan, everyone)
             wait_until(lambda: training.done() or (folder / "reached").exists(), "the ranks pause or end")
             take_down("in a pause")
+            if adds and not training.done():
+                self.add_source(site.machines[0].dir)
             if victim < machines and not training.done():
                 site.machines[victim].nodes()["worker"].send_signal(signal.SIGKILL)
             (folder / "go").touch()
@@ -101,7 +107,7 @@ class MixedLife:
                 assert {it.exit_code() for it in site.machines} == {0}
         if self.judge.check_refusal(saved, line, [it[-1]["end"] for it in records]):
             assert all(len(it) == 1 for it in records), "it trained before it refused the checkpoint"
-            self.refusals += 1
+            print("it was refused")
         else:
             self.check(plan, saved._replace(line=line), flags, records, launched_at)
 
@@ -211,6 +217,11 @@ class MixedLife:
         (folder / "keys").write_text("\n".join(keys))
         output_of("takedown", self.corpus[-1], "--keys", folder / "keys")
         self.judge.takedowns.append(Takedown(keys, time.monotonic()))
+
+    def add_source(self, run: Path) -> None:
+        print("a source is added")
+        output_of("corpus", run, "add", f"{ADDED_SOURCE}={self.folder / ADDED_SOURCE}", self.corpus[-1])
+        self.sources = [*FIRST_SOURCES, ADDED_SOURCE]
 
     def write(self, source: str, count: int) -> list[str]:
         (self.folder / source).mkdir()

@@ -54,7 +54,10 @@ class Line(NamedTuple):
         return [self.rows_in(it) for it in range(epoch + 1)]
 
     def flags(self, random: Random) -> list[str]:
-        mixes = [f"--mix={typed(*it)}" for it in self.mixes.items()]
+        mixes = []
+        for epoch, shares in self.mixes.items():
+            ended = {name: 0 for name in self.rows_in(max(epoch - 1, 0)) if name not in shares}
+            mixes.append(f"--mix={typed(epoch, shares | ended)}")
         return [f"--epoch-samples={READERS * EPOCH_STEPS}", *random.sample(mixes, len(mixes))]
 
     def loads(self, saved: "Line", begun: int) -> bool:

@@ -3,7 +3,8 @@
 from typing import NamedTuple
 
 WAYS = ["lightning", "trainer", "pack", "group", "loader", "dataset", "accelerate"]
-SOURCES = ["web", "code", "math"]
+FIRST_SOURCES, ADDED_SOURCE = ["web", "code", "math"], "news"
+SOURCES = [*FIRST_SOURCES, ADDED_SOURCE]
 BUFFER = 6
 
 
