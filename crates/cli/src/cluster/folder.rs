@@ -19,6 +19,7 @@ use reshuffle_program::{
     host, indexing,
     kept_changes::{COPY_MARK, COPYS_NEXT_EPOCH, TO_FIND_THE_MANIFEST, without_suffix},
     logging, pinning,
+    takedowns::Takedowns,
 };
 use reshuffle_shell::ledger::{
     FileLedger,
@@ -145,6 +146,7 @@ impl RunFolder {
                 "drop --manifest"
             }
         );
+        Takedowns::admit(place, &manifest, has_readers)?;
         allow_for_changes(&manifest)?;
         pinning::hold_to(spec, &manifest, Strays::Ignore)?;
         if recorded.is_none() {
