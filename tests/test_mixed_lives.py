@@ -4,11 +4,13 @@ MIXED_LIVES=0:200 draws those seeds, with more launches each.
 """
 
 import os
+from itertools import cycle, islice
 from pathlib import Path
 
 import pytest
 
 from lives.mixed.life import MixedLife
+from lives.mixed.model import READERS, Line, check_order
 from lives.mixed.plan import WAYS
 
 ASKED = os.environ.get("MIXED_LIVES")
@@ -24,3 +26,22 @@ def test_a_whole_life_under_changing_mixes_keeps_the_promises(
 ) -> None:
     monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
     MixedLife(tmp_path, seed).live(launches=8 if ASKED else 4)
+
+
+def test_the_model_refuses_doctored_orders() -> None:
+    sources = {name: [f"{name}/{it}" for it in range(10 * READERS)] for name in ("web", "math")}
+    line = Line({0: {"web": 3, "math": 1}, 1: {"web": 1, "math": 1}})
+
+    def order(rows: str, keys: dict[str, list[str]]) -> list[list[str]]:
+        passes = {name[0]: cycle(it) for name, it in keys.items()}
+        return [list(islice(passes[it], READERS)) for it in rows]
+
+    first, second = "wwwm" * 3, "wm" * 6
+    check_order(line, order(first + second, sources), sources)
+    for doctored, breach in [
+        (order(first + first, sources), "off its share after epoch 1"),
+        (order(first, sources) + order(second, sources), "web repeats early, in step 12"),
+        (order(first + second, sources | {"web": sources["web"][1:]}), "web repeats early"),
+    ]:
+        with pytest.raises(AssertionError, match=breach):
+            check_order(line, doctored, sources)

@@ -1,6 +1,7 @@
 """One job's launches under `reshuffle run`. It prints each, so that a failure shows the way to it."""
 
 import json
+import shutil
 import signal
 import subprocess
 import sys
@@ -11,7 +12,7 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-from cluster import TORCH_VARIABLES, Process, Site, free_port, output_of, wait_until
+from cluster import TORCH_VARIABLES, Machine, Process, Site, free_port, output_of, wait_until
 
 from .judge import Batch, Judge, Past, Takedown
 from .lines import KINDS, first_line, next_line
@@ -30,19 +31,17 @@ class MixedLife:
         self.on_error = random.choice(["raise", "skip", "replace"])
         sources = {name: self.write(name, random.choice(sizes)) for name, sizes in SIZES.items()}
         self.judge = Judge(sources, has_bad_samples=self.on_error != "raise")
-        self.corpus = [
-            *(f"--source={it}={folder / it}" for it in FIRST_SOURCES),
-            f"--manifest={folder}/kept/job",
-        ]
-        self.sources = FIRST_SOURCES
-        self.job = ["--job=life", f"--readers={READERS}", f"--seed={seed}", *self.corpus]
+        # An addition belongs to one job, and a view takes none.
+        self.kind = random.choice(["grows", "has two names", "is on a view"])
+        self.manifest, self.sources = f"--manifest={folder}/kept/job", FIRST_SOURCES
+        self.job = [f"--readers={READERS}", f"--seed={seed}", self.manifest]
         self.has_sampler = self.way != "trainer" and random.random() < 0.7
         self.checkpoints: dict[Path, Past] = {}
         self.launches = 0
 
     def live(self, launches: int) -> None:
-        (self.folder / "kept").mkdir()
-        output_of("index", *self.corpus)
+        print(f"the job {self.kind}")
+        self.job += self.index()
         program = [sys.executable, "-m", "lives.mixed.ranks", self.way]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         with Process(
@@ -68,17 +67,23 @@ class MixedLife:
     def launch(self, line: Line, checkpoint: Path | None, saved: Past) -> None:
         random, self.launches = self.random, self.launches + 1
         (folder := self.folder / f"launch-{self.launches}").mkdir()
-        plan, flags = self.drawn_plan(folder, checkpoint, saved), [*self.job, *line.flags(random)]
-        machines, local_ranks = random.choice([(1, 1), (1, 2), (2, 1), (2, 1), (2, 2), (3, 1)])
+        name = random.choice(["trunk", "branch"]) if self.kind == "has two names" else "trunk"
+        plan = self.drawn_plan(folder, checkpoint, saved)
+        flags = [f"--job={name}", *self.job, *line.flags(random)]
+        count, local_ranks = random.choice([(1, 1), (1, 2), (2, 1), (2, 1), (2, 2), (3, 1)])
         hosts, transport = (
-            "".join(random.sample("abcde", machines)),
+            "".join(random.sample("abcde", count)),
             random.choice(["peers", "peers", "relay"]),
         )
         keys = [key for it in FIRST_SOURCES for key in random.sample(self.judge.sources[it], 2)]
-        adds = ADDED_SOURCE not in self.sources and random.random() < 0.3
+        adds = self.kind == "grows" and ADDED_SOURCE not in self.sources and random.random() < 0.6
         moment = random.choice(["before", "at the launch", "in training", "in a pause", *["never"] * 4])
-        delay_s, victim, ends_well = random.random(), random.randrange(3 * machines), random.random() < 0.5
-        print(f"{hosts} x {local_ranks} over {transport}, takedown: {moment}, victim {victim}", line, plan)
+        delay_s, victim, ends_well = random.random(), random.randrange(3 * count), random.random() < 0.5
+        print(
+            f"{name} on {hosts} x {local_ranks} over {transport}, takedown: {moment}, victim {victim}",
+            line,
+            plan,
+        )
 
         def take_down(at: str, after_s: float = 0) -> None:
             if moment == at:
@@ -89,22 +94,22 @@ class MixedLife:
         launched_at = time.monotonic()
         with closing(Site(self.folder)) as site, ThreadPoolExecutor() as threads:
             racing = threads.submit(take_down, "at the launch", delay_s)
-            everyone = self.start(site, hosts, local_ranks, [*flags, f"--transport={transport}"], folder)
-            training = threads.submit(self.train, plan, everyone)
+            machines = self.start(site, hosts, [*flags, f"--transport={transport}"], folder)
+            training = threads.submit(self.train, plan, self.variables(hosts, local_ranks, folder))
             wait_until(lambda: training.done() or (folder / "reached").exists(), "the ranks pause or end")
             take_down("in a pause")
             if adds and not training.done():
-                self.add_source(site.machines[0].dir)
-            if victim < machines and not training.done():
-                site.machines[victim].nodes()["worker"].send_signal(signal.SIGKILL)
+                self.add_source(machines[0].dir)
+            if victim < count and not training.done():
+                machines[victim].nodes()["worker"].send_signal(signal.SIGKILL)
             (folder / "go").touch()
             take_down("in training")
             records = training.result()
             racing.result()
             if ends_well:
-                for machine in site.machines:
+                for machine in machines:
                     machine.tell("")
-                assert {it.exit_code() for it in site.machines} == {0}
+                assert {it.exit_code() for it in machines} == {0}
         if self.judge.check_refusal(saved, line, [it[-1]["end"] for it in records]):
             assert all(len(it) == 1 for it in records), "it trained before it refused the checkpoint"
             print("it was refused")
@@ -135,23 +140,31 @@ class MixedLife:
             num_workers=random.choice([0, 0, 0, 1]),
         )
 
-    def start(
-        self, site: Site, hosts: str, ranks: int, flags: list[str], folder: Path
-    ) -> list[dict[str, str]]:
-        """Returns each rank's variables."""
-        place = {"NNODES": len(hosts), "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": free_port()}
+    def start(self, site: Site, hosts: str, flags: list[str], folder: Path) -> list[Machine]:
+        """Machines that have run different branches may be refused. The operator then does as it is told."""
+        place, machines = {"NNODES": len(hosts), "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": free_port()}, []
         for number, host in enumerate(hosts):
             own = {"NODE_RANK": number, "XDG_CACHE_HOME": self.folder / f"cache-{host}"}
-            site.start(
-                host, *flags, command=[*LAUNCHER, folder / host], RESHUFFLE_CORPUS=None, **place, **own
-            )
+            command = [*LAUNCHER, folder / host]
+            machines.append(site.start(host, *flags, command=command, RESHUFFLE_CORPUS=None, **place, **own))
+
+        def have_started() -> bool:
+            return all((folder / it).exists() for it in hosts)
+
+        wait_until(
+            lambda: have_started() or all(it.process.poll() for it in machines), "the launch is settled"
+        )
+        if have_started():
+            return machines
+        assert all("empty the --dir of whichever" in it.log.read_text() for it in machines)
+        for machine in machines[1:]:
+            shutil.rmtree(machine.dir)
+        return self.start(site, hosts, flags, folder)
+
+    def variables(self, hosts: str, ranks: int, folder: Path) -> list[dict[str, str]]:
+        """Each rank's."""
         everyone: list[dict[str, str]] = []
-        for number, (host, machine) in enumerate(zip(hosts, site.machines, strict=True)):
-            wait_until(
-                lambda at=folder / host: at.exists() or any(it.process.poll() for it in site.machines),
-                "the command has started",
-            )
-            assert (folder / host).exists(), machine.log.read_text()
+        for number, host in enumerate(hosts):
             given = dict(it.split("=", 1) for it in (folder / host).read_text().split("\0")[:-1])
             for local_rank in range(ranks):
                 counts = {
@@ -215,16 +228,30 @@ class MixedLife:
 
     def take_down(self, keys: list[str], folder: Path) -> None:
         (folder / "keys").write_text("\n".join(keys))
-        output_of("takedown", self.corpus[-1], "--keys", folder / "keys")
+        output_of("takedown", self.manifest, "--keys", folder / "keys")
         self.judge.takedowns.append(Takedown(keys, time.monotonic()))
 
     def add_source(self, run: Path) -> None:
         print("a source is added")
-        output_of("corpus", run, "add", f"{ADDED_SOURCE}={self.folder / ADDED_SOURCE}", self.corpus[-1])
+        output_of("corpus", run, "add", f"{ADDED_SOURCE}={self.folder}/corpus/{ADDED_SOURCE}", self.manifest)
         self.sources = [*FIRST_SOURCES, ADDED_SOURCE]
 
+    def index(self) -> list[str]:
+        """Returns the flags that name the corpus."""
+        (self.folder / "kept").mkdir()
+        if self.kind != "is on a view":
+            flags = [f"--source={it}={self.folder / 'corpus' / it}" for it in FIRST_SOURCES]
+            output_of("index", *flags, self.manifest)
+            return flags
+        chosen = (f"{key}\t{name}\n" for name in FIRST_SOURCES for key in self.judge.sources[name])
+        (self.folder / "chosen").write_text("".join(chosen))
+        output_of(
+            "index", self.folder / "corpus", self.manifest, "--select", self.folder / "chosen", "--view=some"
+        )
+        return [f"--corpus={self.folder / 'corpus'}", "--view=some"]
+
     def write(self, source: str, count: int) -> list[str]:
-        (self.folder / source).mkdir()
+        (self.folder / "corpus" / source).mkdir(parents=True)
         for key in (keys := [f"{source}/{number}" for number in range(count)]):
-            (self.folder / key).write_text(key.ljust(100))
+            (self.folder / "corpus" / key).write_text(key.ljust(100))
         return keys
