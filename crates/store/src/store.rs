@@ -12,6 +12,7 @@ use crate::{
     data,
     draft::Draft,
     error::{DiskError, Rejected},
+    fresh::{FreshRecords, Since},
     header::Header,
     holdings::{CopyId, Held, Holdings, Round},
     index::Index,
@@ -157,6 +158,16 @@ impl Store {
         self.held.row_number(sample.into())
     }
 
+    /// As [`Self::row_of`] each. Samples that were placed one after another need only one lookup together.
+    pub fn rows_of(&self, samples: &[RecordId]) -> Vec<Option<usize>> {
+        let rows = samples.first().and_then(|&it| self.row_of(it)).map_or(0..0, |it| it..it + samples.len());
+        if rows.clone().map_while(|row| self.sample_in_row(row)).eq(samples.iter().copied()) {
+            return rows.map(Some).collect();
+        }
+        self.prefetch(samples);
+        samples.iter().map(|&sample| self.row_of(sample)).collect()
+    }
+
     pub fn is_row_durable(&self, row: usize) -> bool {
         self.is_all_durable() || self.held.unpack(row).copy < self.durable_before
     }
@@ -201,6 +212,12 @@ impl Store {
     /// The bytes of held samples and drafts.
     pub fn used_bytes(&self) -> u64 {
         self.space.used() - self.runs.unused_bytes() - self.lent_bytes
+    }
+
+    /// Whether so many bytes can be put with no lent room taken back.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        // That needs no sum over the runs.
+        bytes <= self.space.end() - self.space.used() || bytes <= self.free_bytes()
     }
 
     /// The length of the index, once all that is placed has been written.
@@ -321,7 +338,7 @@ impl Store {
         }
         freed.extend(samples.iter().filter_map(|it| self.drafts.remove(it)).flat_map(|draft| draft.extents));
         self.space.free_each(freed);
-        self.index.free_all(&slots);
+        self.index.free_all(slots);
     }
 
     /// The samples that the next write completes, and where each begins in the data file. Some may have gone since.
@@ -355,10 +372,11 @@ impl Store {
     }
 
     /// After a failure, all that the write carried is dropped, and so are all drafts.
-    pub fn finish_write(&mut self, written: Written) -> Result<(), DiskError> {
+    pub fn finish_write(&mut self, written: Written) -> Result<FreshRecords, DiskError> {
         assert!(mem::take(&mut self.is_writing), "no write was begun");
         let first = mem::replace(&mut self.written_before, self.next_copy);
-        written.outcome.map_err(|source| {
+        let fresh = FreshRecords { records: written.records, since: Since(first) };
+        written.outcome.map(|()| fresh).map_err(|source| {
             let error = self.drop_copies_from(first, source);
             self.index.to_erase.extend(written.to_erase);
             self.index.trim(written.index_bytes);
@@ -389,11 +407,15 @@ impl Store {
 
     /// Leaves out the samples that are not written.
     pub fn begin_check(&self, samples: &[RecordId], source: Source, round: Round) -> CheckTask {
-        CheckTask {
-            copies: samples.iter().filter_map(|&sample| self.written(sample)).collect(),
-            source,
-            round,
-        }
+        let mut copies = Vec::with_capacity(samples.len());
+        copies.extend(samples.iter().filter_map(|&sample| self.written(sample)));
+        CheckTask { copies, source, round }
+    }
+
+    /// Adds the sample to the task, if it is written. Returns its size.
+    pub fn check_in(&self, task: &mut CheckTask, sample: RecordId) -> u64 {
+        task.copies.extend(self.written(sample));
+        self.size_of(sample).unwrap_or(0)
     }
 
     /// The page cache can show that a sample is damaged, but only the device can verify it. The exception is a
@@ -422,7 +444,9 @@ impl Store {
     /// Leaves out the samples that are not written.
     pub fn begin_labelling(&self, samples: &[SampleId]) -> LabelTask {
         self.prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
-        LabelTask { copies: samples.iter().filter_map(|&sample| self.written(sample.into())).collect() }
+        let mut copies = Vec::with_capacity(samples.len());
+        copies.extend(samples.iter().filter_map(|&sample| self.written(sample.into())));
+        LabelTask { copies }
     }
 
     /// In the order in which the samples were added.
@@ -520,13 +544,13 @@ impl Store {
     fn allocate(&mut self, label: &RecordLabel, cohort: Cohort) -> Result<Extents, Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
         self.remove_any_copy_of(label.record);
-        if label.size > self.free_bytes() && self.lent_bytes > 0 {
+        if self.lent_bytes > 0 && !self.has_room(label.size) {
             self.recall_unused_room();
-            if label.size > self.free_bytes() {
+            if !self.has_room(label.size) {
                 self.recall_all_room();
             }
         }
-        if label.size > self.free_bytes() {
+        if !self.has_room(label.size) {
             return Err(Rejected::NoRoom);
         }
         Ok(self.runs.take(&mut self.space, label.size, cohort))

@@ -171,6 +171,35 @@ impl DiskPlan {
     pub fn join_cohort(&mut self, record: impl Into<RecordId>) -> Cohort {
         let record = record.into();
         let departure = self.accounts.update(record, |entry| entry.departure.take()).flatten();
+        self.join(record, departure)
+    }
+
+    /// All that the plan is told as a sample comes, with one lookup: [`Self::stop_awaiting`], [`Self::stored`] and
+    /// [`Self::join_cohort`]. Its size must have been learnt, and must fit. Absent, with nothing done, unless it is a
+    /// missing sample of the coming slice that no stream brings.
+    pub fn admit(&mut self, record: RecordId, size: u64) -> Option<Cohort> {
+        let row = self.accounts.row_of(record).filter(|_| self.given_up.is_empty())?;
+        let Entry { held: false, place: Place::Slice, arrival: None, size: learnt, .. } =
+            self.accounts.at(row)
+        else {
+            return None;
+        };
+        if learnt != size {
+            return None;
+        }
+        let pins_slice = self.pins.follow_the_stream();
+        let (is_pinned, departure) = self.accounts.update_row(row, |entry| {
+            (entry.held, entry.awaited, entry.restore) = (true, false, false);
+            entry.pinned |= pins_slice;
+            (entry.pinned, entry.departure.take())
+        });
+        if is_pinned {
+            self.exchange.give_kept_room(size);
+        }
+        Some(self.join(record, departure))
+    }
+
+    fn join(&mut self, record: RecordId, departure: Option<Departure>) -> Cohort {
         let cohort = departure.map(|departure| self.cohorts.join(departure, self.sizes.estimate(record)));
         // Tiles come with room for a whole slice, so they do not depend on discards.
         cohort.filter(|it| it.departure.tile > 0 || !self.room_is_scattered()).unwrap_or(Cohort::OF_ONE)
@@ -299,9 +328,19 @@ fn first_entries(
         [validation, pinned].map(|it| it.into_iter().map(RecordId::from).peekable());
     let is_all_offered = !matches!(share.stream, Stream::Step | Stream::Exchange | Stream::Rest);
     loop {
-        let next =
-            [holdings.peek().map(|it| it.record), validation.peek().copied(), held.peek().map(|it| it.0)];
+        // What trainers lack gets its row now, since rows that are added later take far longer to find.
+        let lacked = pinned.peek().copied().filter(|_| !share.has_rounds);
+        let next = [
+            holdings.peek().map(|it| it.record),
+            validation.peek().copied(),
+            held.peek().map(|it| it.0),
+            lacked,
+        ];
         let Some(record) = next.into_iter().flatten().min() else { break };
+        let mut is_readable = false;
+        while let Some(next) = pinned.next_if(|&next| next <= record) {
+            is_readable = next == record;
+        }
         let mut entry = Entry::new(0, Place::None);
         while let Some(holding) = holdings.next_if(|it| it.record == record) {
             entry.place = holding.due.map_or(Place::Lasting, |due| {
@@ -314,9 +353,8 @@ fn first_entries(
                 (Place::Validation, Some(Departure::after(Holding { record, due: None })));
         }
         while let Some((_, size)) = held.next_if(|it| it.0 == record) {
-            while pinned.next_if(|&next| next < record).is_some() {}
             (entry.size, entry.held, entry.departure) = (size, true, None);
-            entry.pinned = pinned.peek() == Some(&record);
+            entry.pinned = is_readable;
         }
         if !entry.held {
             entry.size = sizes.bounds(record).0;
