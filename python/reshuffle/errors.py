@@ -38,7 +38,7 @@ class MembershipMismatch(Error):
 
 
 class StateMismatch(Error):
-    """A saved position belongs to another job, membership, rank or version of reshuffle."""
+    """A saved position belongs to another job, mix, membership, rank or version of reshuffle."""
 
 
 class PositionUnknown(StateMismatch):

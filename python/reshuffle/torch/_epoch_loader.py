@@ -20,7 +20,7 @@ from reshuffle._position import Position, Saved, Span
 from reshuffle.torch import _apart, _state
 from reshuffle.torch._checks.advice import EPOCH_LOADER, epoch_repeated
 from reshuffle.torch._checks.length import LengthCheck
-from reshuffle.torch._checks.lightning import check_resume, states_of_trainer
+from reshuffle.torch._checks.lightning import check_resume
 from reshuffle.torch._checks.stack import fetching_trainer
 from reshuffle.torch._dataset import last_leases
 from reshuffle.torch._failures import Batches, Failure
@@ -382,8 +382,6 @@ class EpochLoader:
             pass_on_length(trainer)
         if self._is_checked:
             check_resume(course, length, self._reader.epoch_batches, is_named=self._has_been_named)
-            for unloaded in states_of_trainer(self._job):
-                self.dataset._check_mixes(unloaded.stamp, unloaded.epochs_begun)
         if goes_by_length and (current.is_named or not reading.is_marked):
             self._lengths.check_start(length)
         epochs = _epochs_of(course, current)

@@ -36,14 +36,6 @@ def check_resume(course: Course, rest: int, whole: int, *, is_named: bool) -> No
         )
 
 
-def states_of_trainer(job: str) -> list[Saved]:
-    """This job's in the checkpoint of a Trainer that is fetching. It loads none from between epochs."""
-    trainer = fetching_trainer()
-    states = getattr(trainer.fit_loop, "_combined_loader_states_to_load", []) if trainer else []
-    parsed = (Saved.parse(it) for it in states if is_loader_state(it))
-    return [it for it in parsed if it.position.dataset_state.get("job") == job]
-
-
 def _has_skipped(trainer: Any, job: str) -> bool:
     """Goes by the loader's state, which Lightning does not load once it counts the epoch as done."""
     states = getattr(trainer.fit_loop, "_combined_loader_states_to_load", [])
