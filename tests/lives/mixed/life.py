@@ -157,6 +157,7 @@ class MixedLife:
         if have_started():
             return machines
         assert all("empty the --dir of whichever" in it.log.read_text() for it in machines)
+        print("the machines remember different launches")
         for machine in machines[1:]:
             shutil.rmtree(machine.dir)
         return self.start(site, hosts, flags, folder)
