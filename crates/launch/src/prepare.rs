@@ -101,10 +101,13 @@ impl Launch {
         found.indexed = None;
         let (folders, indexing) = (self.staging_folders(), found.indexing.take());
         let delete = move || {
-            delete_unused_copies(&folders);
+            let mut are_left = delete_unused_copies(&folders);
             if let Some(indexing) = indexing {
                 _ = indexing.join();
-                delete_unused_copies(&folders);
+                are_left = delete_unused_copies(&folders);
+            }
+            if are_left {
+                logging::notice("this machine's copies stay in the staging folder, which others use too");
             }
         };
         Signals::kept_from_threads(|| thread::spawn(delete));
@@ -594,13 +597,11 @@ impl Launch {
     /// The senders among which this machine's indexing is divided, if there are several.
     fn sharing(
         &self,
-        Preparation { roles, senders, .. }: &Preparation,
+        Preparation { roles, senders, share, .. }: &Preparation,
         meeting: &Meeting,
     ) -> Result<Option<Sharing>> {
-        let own = roles
-            .number_of(NodeKind::Sender)
-            .filter(|&number| number < senders.len())
-            .zip(meeting.share.as_ref());
+        let own =
+            share.map(|it| it.number).filter(|&number| number < senders.len()).zip(meeting.share.as_ref());
         if senders.is_empty() || roles.has(NodeKind::Sender) && own.is_none() {
             return Ok(None);
         }

@@ -10,6 +10,9 @@ const SHORT_SAMPLE_BYTES: u64 = 8 << 10;
 /// The pages of a stretch that is not a band. Hints cover the reader's stretch and the next.
 const STRETCH_BYTES: u64 = 32 << 20;
 const MOST_HALVINGS: u32 = 4;
+/// A stretch of such samples is about one in so many of those that the reader has passed.
+const LONG_SAMPLE_BYTES: u64 = 32 << 10;
+const PASSED_DIVISOR: u64 = 8;
 /// A stretch may fill one in so many of the memory that is available.
 const MEMORY_DIVISOR: u64 = 16;
 const PAGE_BYTES: u64 = 4096;
@@ -66,6 +69,13 @@ impl Stretches {
     }
 }
 
+/// Stretches of long samples start short, and grow with the samples that the reader has `passed`. So a cache that is
+/// smaller than it seems costs only a part of what has been read, and a reader's first samples do not queue behind later ones.
+pub(super) fn halvings_at_first(passed: usize, mean_bytes: u64) -> u32 {
+    let earned_bytes = mean_bytes.saturating_mul(passed as u64) / PASSED_DIVISOR;
+    if mean_bytes < LONG_SAMPLE_BYTES { 0 } else { (STRETCH_BYTES / earned_bytes.max(1)).max(1).ilog2() }
+}
+
 fn count(positions: usize, bytes_each: u64, stretch_bytes: u64) -> usize {
     let count = bytes_each.saturating_mul(positions as u64).div_ceil(stretch_bytes.max(1));
     (count.min(positions as u64) as usize).next_power_of_two().min(positions)
@@ -113,6 +123,15 @@ mod tests {
         let short = |mean, halvings| Stretches::short(1_600_001, mean, 64 * GB, halvings).rest_from(7);
         assert_eq!([short(110_000, 0), short(110_000, 1), short(GB, 0)], [7..196, 7..98, 7..8]);
         assert!(Stretches::short(10, 1, GB, 0).rest_from(10).is_empty());
+    }
+
+    #[test]
+    fn stretches_of_long_samples_grow_with_what_has_been_read() {
+        let length = |passed| {
+            Stretches::short(1 << 16, 1_000_000, 64 * GB, halvings_at_first(passed, 1_000_000)).length()
+        };
+        assert_eq!([0, 24, 60, 300].map(length), [2, 4, 8, 32]);
+        assert_eq!(halvings_at_first(0, 4000), 0);
     }
 
     #[test]

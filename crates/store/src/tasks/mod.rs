@@ -11,4 +11,8 @@ pub use self::{
     resize::{GrowTask, Grown, ShrinkTask, Shrunk},
     write::{SyncTask, Synced, WriteTask, Written},
 };
-pub(crate) use self::{read::Finding, resize::Move, write::Chunk};
+pub(crate) use self::{
+    read::Finding,
+    resize::Move,
+    write::{Chunk, ZEROS},
+};
