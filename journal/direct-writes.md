@@ -12,7 +12,7 @@ It works alike for every transport, and changes no format.
 - **Those edges are written last,** when no direct write is under way. The kernel cannot drop a cached folio that was changed meanwhile.
 - **The task returns only when all its requests have ended,** so a sync covers just what it did before.
 - **After any failure the task writes everything again through the cache,** which reports the error if it lasts. tmpfs, a file system that refuses `O_DIRECT`, and a sandbox that refuses `io_setup` work as before.
-- [Lanes](lanes.md) do not write in this mode, since their edges would meet each other's direct writes.
+- [Lanes](lanes.md) did not write in this mode at first, since their edges would meet each other's direct writes. [Now they do](#lanes-write-directly-too).
 
 ## Figures
 
@@ -28,3 +28,11 @@ Four workers under `peers` shared one ext4 disk with a very busy machine. Runs a
 **Where the slice fits in memory, direct writes lose a third,** because serving must then read from the device. Hence the threshold.
 **With a cold cache they showed no gain in the period.** They saved a fifth of the system CPU, and the copy spent about that much again. The script that dropped the cache paid for freeing its pages, which a real worker would pay itself.
 So the gain that is left is the memory for trainers. A machine with real memory pressure, and a drive of its own, were not tried.
+
+## Lanes write directly too
+
+The reference job's budget is far larger than most machines' memory, so it had no lanes: each sample waited in memory for the one write task, which copied it when it had gone cold.
+A lane now writes the pages that it shares with its neighbours through the cache, in its turn, and then its whole pages directly, beside the other lanes. Each writer has its own aligned memory.
+
+An edge meets another lane's direct write only in a large folio that holds both, and only the kernel's read-ahead makes such a one. So the worker turns that off with its first direct write, and trainers have it off.
+If another program's read makes one at just that moment, the kernel cannot drop it and fails the next sync, which costs the unsynced samples and no wrong answer. That case was reasoned, and not provoked.
