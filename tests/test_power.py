@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, assert_whole, write_corpus
+from cluster import PATIENCE_S, assert_whole, wait_until, write_corpus
 
 PRELUDE = """
 import ctypes, mmap, os, threading
@@ -300,11 +300,15 @@ def test_what_was_written_directly_is_durable_once_it_is_released(disks, up, tmp
     flags = ["--spare", 1, "--transport", transport, "--direct-writes-from", 1]
     cluster = up(4, *flags, corpus=tmp_path / "large", environment=disks.environment)
     folder = Path(cluster.nodes["w1"]["dir"]).resolve()
-    for epoch in range(4):
-        assert_whole(cluster.epoch(epoch), corpus)
+
+    def has_written_directly():
         descriptors = Path(f"/proc/{cluster.nodes['w1']['pid']}/fd").iterdir()
         # One is for cached I/O, one for direct reads, and one for direct writes.
-        assert sum(it.resolve() == folder / "reshuffle.data" for it in descriptors) == 3
+        return sum(it.resolve() == folder / "reshuffle.data" for it in descriptors) == 3
+
+    for epoch in range(4):
+        assert_whole(cluster.epoch(epoch), corpus)
+        wait_until(has_written_directly, "a direct write")
         with disks.power_cut([folder], random.Random(epoch) if epoch % 2 else None):
             cluster.kill("w1")
         # With no other node to turn to, only the disk can bring the slice back.

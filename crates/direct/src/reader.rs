@@ -129,7 +129,7 @@ mod tests {
         );
         std::fs::write(&file, &bytes).unwrap();
         let direct = crate::open(file.path(), false).unwrap().unwrap_or_else(|| file.reopen().unwrap());
-        let many = (0..2 * SLOTS).map(|number| (number * 50_001, 700));
+        let many = (0..2 * SLOTS).map(|number| (number * 40_001, 700));
         let shapes = Vec::from_iter(
             [(4095, 5_000_000), (0, 4096), (5_900_000, 100_001), (9, 0)].into_iter().chain(many),
         );
