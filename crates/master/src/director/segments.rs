@@ -18,10 +18,16 @@ const MAX_CHUNK_SEGMENTS: u64 = 64;
 const CHUNKS_A_SENDER: u64 = 24;
 /// With fewer, a sender would stand idle between them.
 const LEAST_CHUNKS_A_SENDER: u64 = 2;
+/// A sender's speed is unknown at first, and changes. So of its share of what is unsent it has only one such part in
+/// hand, or else so many bytes. It must be that many times slower than was thought before it ends after the others.
+const SHARE_PARTS: usize = 8;
+const LEAST_IN_HAND_BYTES: u64 = 64 << 20;
 
 pub struct SegmentScheduler {
     chunk_segments: u32,
     chunks_a_sender: usize,
+    /// How many of those a sender may have even if they are all of its share.
+    least_in_hand: usize,
     /// The segments that no sender has been given. They go from `next` on, and then round from the start.
     fresh: BTreeSet<u32>,
     next: u32,
@@ -65,6 +71,13 @@ impl SegmentScheduler {
     /// `stream_bytes` need only be a rough guess.
     pub fn new(stream_bytes: u64) -> Self {
         Self::with(segments_in(CHUNK_BYTES, stream_bytes), CHUNKS_A_SENDER)
+            .keeping_in_hand(LEAST_IN_HAND_BYTES, stream_bytes)
+    }
+
+    fn keeping_in_hand(self, least_bytes: u64, stream_bytes: u64) -> Self {
+        let chunk_bytes = stream_bytes / u64::from(SEGMENTS) * u64::from(self.chunk_segments);
+        let chunks = least_bytes.div_ceil(chunk_bytes.max(1)).clamp(LEAST_CHUNKS_A_SENDER, CHUNKS_A_SENDER);
+        Self { least_in_hand: chunks as usize, ..self }
     }
 
     /// For a stream in reading order, of which a sender should have only about `in_hand_bytes` at once.
@@ -85,6 +98,7 @@ impl SegmentScheduler {
         Self {
             chunk_segments,
             chunks_a_sender,
+            least_in_hand: chunks_a_sender,
             fresh,
             next,
             returned,
@@ -106,9 +120,10 @@ impl SegmentScheduler {
     pub fn hand_out(&mut self, senders: &[LinkId], segment_limit: u32) -> Vec<(LinkId, Range<u32>)> {
         let mut handed = Vec::new();
         loop {
-            let load = |sender: &&LinkId| self.out.get(sender).map_or(0, Vec::len);
-            let with_room = senders.iter().filter(|sender| load(sender) < self.quota(**sender, senders));
-            let Some(&sender) = with_room.min_by_key(load) else { break };
+            let quotas = self.quotas(senders);
+            let with_room = senders.iter().filter(|&&sender| self.load(sender) < quotas(sender));
+            let Some(&sender) = with_room.min_by_key(|&&sender| self.load(sender)) else { break };
+            drop(quotas);
             let is_slow = (self.slow.as_ref())
                 .is_some_and(|slow| slow.contains(&sender) && senders.iter().any(|it| !slow.contains(it)));
             let chunk = is_slow.then(|| self.last_fresh_chunk(segment_limit)).flatten();
@@ -165,14 +180,26 @@ impl SegmentScheduler {
         handed
     }
 
-    /// The chunks that a sender may have at once. Near the end that is its share, by its speed, of all that
+    /// The chunks that each sender may have at once. Near the end that goes by its share, by its speed, of all that
     /// is unsent, so that a slow sender does not finish long after the rest.
-    fn quota(&self, sender: LinkId, senders: &[LinkId]) -> usize {
-        let speed = |sender| 1 + self.finished.get(sender).map_or(0, |&chunks| chunks as usize);
-        let unsent = self.out.values().map(Vec::len).sum::<usize>()
-            + self.returned.len()
-            + self.fresh.len().div_ceil(self.chunk_segments as usize);
-        (unsent * speed(&sender)).div_ceil(senders.iter().map(speed).sum()).min(self.chunks_a_sender)
+    fn quotas(&self, senders: &[LinkId]) -> impl Fn(LinkId) -> usize {
+        let speed = |sender| 1 + self.finished.get(&sender).map_or(0, |&chunks| chunks as usize);
+        let speeds = senders.iter().copied().map(speed);
+        let (all, best) = (speeds.clone().sum::<usize>(), speeds.max().unwrap_or(1));
+        let in_hand = self.out.values().map(Vec::len).sum::<usize>();
+        let unsent = in_hand + self.returned.len() + self.fresh.len().div_ceil(self.chunk_segments as usize);
+        let are_chunks_long = self.least_in_hand < self.chunks_a_sender;
+        move |sender| {
+            let share = (unsent * speed(sender)).div_ceil(all);
+            // It begins no long chunk that it would end after the best sender could, once that has sent its share.
+            let in_time = speed(sender) * (unsent * best + all) / (all * best);
+            let share = if are_chunks_long && in_hand > 0 { share.min(in_time) } else { share };
+            share.min(self.least_in_hand.max(share.div_ceil(SHARE_PARTS))).min(self.chunks_a_sender)
+        }
+    }
+
+    fn load(&self, sender: LinkId) -> usize {
+        self.out.get(&sender).map_or(0, Vec::len)
     }
 
     fn fresh_chunk(&mut self, segment_limit: u32) -> Option<Range<u32>> {
@@ -362,6 +389,18 @@ mod tests {
                 f64::from(ticks) < 1.02 * least,
                 "{ticks_a_chunk:?}: {ticks} ticks, where {least} would do"
             );
+        }
+    }
+
+    #[test]
+    fn a_few_slow_senders_among_so_many_that_all_segments_fit_in_their_hands_keep_nobody_waiting() {
+        for (senders, slowest) in [(16, 60), (60, 25), (60, 60), (120, 35)] {
+            let ticks_a_chunk =
+                Vec::from_iter((0..senders).map(|it| if it % 15 == 7 { slowest } else { 8 + it % 5 }));
+            let least =
+                f64::from(SEGMENTS) / ticks_a_chunk.iter().map(|&each| 1.0 / f64::from(each)).sum::<f64>();
+            let ticks = f64::from(ticks_for_stream(&ticks_a_chunk));
+            assert!(ticks < least + 20.0, "{senders} senders: {ticks} ticks, where {least} would do");
         }
     }
 

@@ -62,6 +62,7 @@ impl SegmentScheduler {
     pub fn by_files(stream_bytes: u64) -> Self {
         let chunk_segments = (RANGE_BYTES * u64::from(SEGMENTS)).div_ceil(stream_bytes.max(1));
         Self::with(chunk_segments.min(SEGMENTS.into()) as u32, CHUNKS_A_SENDER)
+            .keeping_in_hand(CHUNKS_A_SENDER * RANGE_BYTES, stream_bytes)
     }
 
     /// `offers` are those of all senders that can send, of which only the `ready` ones can be given work now.
@@ -97,7 +98,7 @@ impl SegmentScheduler {
             let chunk = match self.first_run(fresh & *copies & !copied_twice) {
                 // No other sender will be given these, so there is no share of the rest to keep to.
                 Some(chunk) => Some(chunk).filter(|_| load < self.chunks_a_sender),
-                None if load >= self.quota(sender, &ready) => None,
+                None if load >= self.quotas(&ready)(sender) => None,
                 None => self.first_run(open & own).or_else(|| self.last_run(open)),
             };
             let Some(segments) = chunk else {
@@ -148,10 +149,6 @@ impl SegmentScheduler {
                 *speed = Speed { bytes_per_s: Some(speed.so_far()), ..Speed::default() };
             }
         }
-    }
-
-    fn load(&self, sender: LinkId) -> usize {
-        self.out.get(&sender).map_or(0, Vec::len)
     }
 
     fn first_run(&self, among: SegmentSet) -> Option<Range<u32>> {
