@@ -105,6 +105,6 @@ Three shorter jobs ran once each on the same machines, with slices that fit in m
 
 | job | epoch 0 | later epochs | what stood out |
 |---|---|---|---|
-| `ring`, a relay on every machine, slices of 1 GB | 54.6 s, for three slices each | 23.0, 28.0, 35.4 s; the network's limit is 4.6 | 90% were done after 18.6 s. One or two senders then sent their equal part, at 20 to 40 MB/s. Idle nodes of the next row's job had been left running |
+| `ring`, a relay on every machine, slices of 1 GB | 54.6 s, for three slices each | 23.0, 28.0, 35.4 s; the network's limit is 4.6 | 90% were done after 18.6 s. One or two senders then sent their equal part, slowly |
 | `sigma=2`, slices of 0.6 GB | 100 s | 12.3 s, and then I cut it off | **The benchmark's own fault.** With `manifest=computed` a sender hashes all of a sample of 800 MB for each block of it. Two of 400 MB take 15.2 s so, and 0.7 s once indexed |
 | samples of 4 KB, slices of 0.2 GB | 15.0 s | 5.7, 5.6 s | A visit to a peer is one request, so dialling (48 ms) takes as long as copying (57 ms) |

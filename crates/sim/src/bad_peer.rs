@@ -38,7 +38,7 @@ impl World {
         let (message, tail) = match (misconduct, message) {
             (Misconduct::AlwaysBusy, _) => (FromPeer::Busy, Vec::new()),
             (Misconduct::RefusesReceipts, FromPeer::Welcome { .. }) => {
-                (FromPeer::Welcome { needs_receipts: false, is_slow: false }, Vec::new())
+                (FromPeer::Welcome { needs_receipts: false, is_slow: false, callers: 1 }, Vec::new())
             }
             (Misconduct::NeverAnswers, FromPeer::Blocks(_)) => return None,
             (Misconduct::Garbles, _) => return Some(with_a_bit_flipped(&body, &mut self.random).into()),

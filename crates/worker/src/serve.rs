@@ -190,11 +190,13 @@ impl PeerServer {
         out: &mut Outbox,
     ) -> Option<Time> {
         self.exchange = exchange;
+        let callers = self.callers.len() as u8;
         self.callers.retain(|&link, caller| {
             if !caller.is_welcomed && (caller.exchange.is_none() || caller.exchange == exchange) {
                 (caller.is_welcomed, caller.active_at) = (true, now);
                 let needs_receipts = caller.exchange.is_some() && cache.plan().needs_receipts();
-                out.send(link, &FromPeer::Welcome { needs_receipts, is_slow: self.reputation.is_slow(now) });
+                let is_slow = self.reputation.is_slow(now);
+                out.send(link, &FromPeer::Welcome { needs_receipts, is_slow, callers });
             }
             let stays = caller.reading_bytes.is_some()
                 || !caller.requests.is_empty()

@@ -373,7 +373,7 @@ impl PeerTransport {
         let Some(exchange) = &mut self.exchange else { return };
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
         match visit.receive(now, opened, exchange.quarantine.next_number(), cache) {
-            Ok(Heard::Welcome) => {}
+            Ok(Heard::Welcome { callers }) => exchange.speeds.of(&visit.owner.name).callers = callers,
             Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
             Ok(Heard::Busy) => {
                 out.close(link);
@@ -531,6 +531,10 @@ impl Exchange {
         if is_reading {
             let awaited = self.visits.values().filter(|visit| visit.awaits_owner());
             let are_the_last = self.waiting.iter().all(|owner| owner.parts.is_empty());
+            // In reading order, trainers wait for the owners that are being visited, however many follow.
+            let is_in_reading_order = self.plan.sources.last().is_some_and(|source| source.round > 0);
+            self.speeds.owners_to_come =
+                if are_the_last || is_in_reading_order { 0 } else { self.waiting.len() };
             self.speeds.wait_for_all(waited, awaited.map(|visit| &*visit.owner.name), are_the_last);
         }
         let ends = |_: &_, visit: &mut Visit| {

@@ -5,14 +5,18 @@
 //!
 //! Healthy owners differ severalfold, by how many callers each has just then. So while other owners keep our port busy,
 //! only one that is *far* slower than the median gets help. One that is less slow gets it in the *tail*, when our port
-//! stands mostly idle for want of other owners.
+//! stands mostly idle for want of other owners. Among hundreds of workers, callers pile up at any owner that is a little
+//! slower than most. So a crowd counts in an owner's favour, and so does the time that the rest of the exchange will take.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use reshuffle_marks::mark;
 use reshuffle_node::{Time, machine::ms};
+use reshuffle_wire::peer::MAX_CALLERS;
 
 const FAR_SLOWER_BY: f64 = 8.0;
+/// An owner with more callers than this may be slower to each in proportion. It is twice what owners have on average.
+const CROWD: f64 = 8.0;
 const SLOWER_IN_THE_TAIL_BY: f64 = 1.5;
 /// In the tail, half of the owners are done, and the rest give together less than this part of what we took in before.
 const TAIL_INTAKE: f64 = 0.4;
@@ -28,6 +32,8 @@ const LEAST_OWNERS: usize = 5;
 /// Help is not worth the link's bytes for an owner that will be done within this time, or this part of the exchange so far.
 const MAY_BE_LATE_BY: Duration = ms(500);
 const MAY_BE_LATE_BY_PART: f64 = 0.05;
+/// Nor for one that will be done within this part of the time that the owners yet to be visited will take.
+const MAY_TAKE_PART_OF_THE_REST: f64 = 0.25;
 /// The time constant of an owner's recent rate.
 const RECENT: Duration = ms(500);
 
@@ -39,6 +45,7 @@ pub struct Speeds {
     awaited: Duration,
     /// The last stretch of that in which our intake was as low as in the tail.
     starved: Duration,
+    pub owners_to_come: usize,
 }
 
 #[derive(Default)]
@@ -60,6 +67,8 @@ pub struct Speed {
     /// As `awaited` and `bytes` were when the owner was last at the job's cap.
     judged_from: (Duration, u64),
     was_slow: bool,
+    /// As its last welcome said.
+    pub callers: u8,
 }
 
 impl Speed {
@@ -142,13 +151,15 @@ impl Speeds {
     /// Whether senders should help with the `owed_bytes` that this owner has yet to give.
     pub fn is_slow(&mut self, owner: &str, owed_bytes: u64) -> bool {
         let Some(speed) = self.owners.get(owner) else { return false };
-        let slack = MAY_BE_LATE_BY.max(self.awaited.mul_f64(MAY_BE_LATE_BY_PART));
+        let rest = self.owners_to_come as f64 / self.owners.len() as f64;
+        let slack = MAY_BE_LATE_BY
+            .max(self.awaited.mul_f64(MAY_BE_LATE_BY_PART.max(MAY_TAKE_PART_OF_THE_REST * rest)));
         let left_bytes = owed_bytes.saturating_sub(speed.arriving_bytes) as f64;
         let is_judged_at_once = speed.trickles() && self.owners.len() >= LEAST_OWNERS;
         let factor = if self.starved >= TAIL_AFTER && is_judged_at_once {
             SLOWER_IN_THE_TAIL_BY
         } else {
-            FAR_SLOWER_BY
+            FAR_SLOWER_BY * f64::from(speed.callers).clamp(CROWD, MAX_CALLERS as f64) / CROWD
         };
         let (awaited, bytes) =
             (speed.awaited - speed.judged_from.0, speed.bytes.saturating_sub(speed.judged_from.1));
@@ -170,5 +181,38 @@ impl Speeds {
         let mut all = Vec::from_iter(heard.map(|speed| speed.visited.as_secs_f64() / speed.bytes as f64));
         let middle = all.len().checked_sub(1)? / 2;
         Some(*all.select_nth_unstable_by(middle, f64::total_cmp).1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Twenty owners have given 25 MB each at 25 MB/s, four at a time. The next has trickled for a second.
+    fn is_slow(bytes_a_second: u64, callers: u8, owners_to_come: usize) -> bool {
+        let mut speeds = Speeds { awaited: ms(5000), owners_to_come, ..Speeds::default() };
+        for owner in (0..20).map(|it| it.to_string()) {
+            speeds.count_answer(&owner, 25_000_000);
+            speeds.of(&owner).visited = ms(1000);
+        }
+        speeds.of("next").callers = callers;
+        for tick in 1..=4 {
+            speeds.of("next").wait(ms(250 * tick), ms(250));
+            speeds.count_answer("next", bytes_a_second / 4);
+        }
+        speeds.is_slow("next", 25_000_000)
+    }
+
+    #[test]
+    fn an_owner_that_is_slow_only_for_its_crowd_of_callers_gets_no_help() {
+        assert!(is_slow(2_500_000, 4, 0));
+        assert!(!is_slow(2_500_000, 32, 0));
+        assert!(is_slow(500_000, u8::MAX, 0));
+    }
+
+    #[test]
+    fn a_slow_owner_that_will_be_done_long_before_the_others_gets_no_help() {
+        assert!(!is_slow(2_500_000, 4, 220));
+        assert!(is_slow(500_000, 4, 220));
     }
 }

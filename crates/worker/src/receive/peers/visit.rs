@@ -56,7 +56,9 @@ pub struct Request {
 
 /// What a message from the owner comes to.
 pub enum Heard {
-    Welcome,
+    Welcome {
+        callers: u8,
+    },
     /// The visit must end.
     Busy,
     AtItsCap,
@@ -204,11 +206,13 @@ impl Visit {
         cache: &SampleCache,
     ) -> Result<Heard, Malformed> {
         match opened.content? {
-            Content::Word(FromPeer::Welcome { needs_receipts, is_slow }) if self.phase == Phase::Greeting => {
+            Content::Word(FromPeer::Welcome { needs_receipts, is_slow, callers })
+                if self.phase == Phase::Greeting =>
+            {
                 (self.phase, self.is_known_slow) = (Phase::Welcomed { needs_receipts }, is_slow);
                 let took_s = now.saturating_sub(self.began_at).as_secs_f64();
                 tracing::debug!(owner = self.owner.name, took_s, "a peer greeted");
-                Ok(Heard::Welcome)
+                Ok(Heard::Welcome { callers })
             }
             Content::Word(FromPeer::Busy) if self.phase == Phase::Greeting => Ok(Heard::Busy),
             Content::Word(FromPeer::AtItsCap) => Ok(Heard::AtItsCap),
