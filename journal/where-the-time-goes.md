@@ -108,3 +108,8 @@ Three shorter jobs ran once each on the same machines, with slices that fit in m
 | `ring`, a relay on every machine, slices of 1 GB | 54.6 s, for three slices each | 23.0, 28.0, 35.4 s; the network's limit is 4.6 | 90% were done after 18.6 s. One or two senders then sent their equal part, slowly |
 | `sigma=2`, slices of 0.6 GB | 100 s | 12.3 s, and then I cut it off | **The benchmark's own fault.** With `manifest=computed` a sender hashes all of a sample of 800 MB for each block of it. Two of 400 MB take 15.2 s so, and 0.7 s once indexed |
 | samples of 4 KB, slices of 0.2 GB | 15.0 s | 5.7, 5.6 s | A visit to a peer is one request, so dialling (48 ms) takes as long as copying (57 ms) |
+
+## The second question
+
+Do the two changes below remove those tails on 240 machines? And what breaks with 1,000 workers, with slow disks and ports, and in a `reshuffle run` of 240 machines
+from a store, one of which is destroyed?
