@@ -3,7 +3,6 @@
 import json
 import signal
 import subprocess
-import threading
 import time
 
 from tests.faults import checker
@@ -23,22 +22,25 @@ def run(args):
     """Returns the checker's exit code. The records stay."""
     folder = args.dir / "records"
     folder.mkdir(parents=True)
-    interrupted = threading.Event()
+    # Not an Event, whose lock a second signal's handler would wait for inside the first's.
+    signals = []
     for number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(number, lambda *_: interrupted.set())
+        signal.signal(number, lambda number, _: signals.append(number))
     collector = Collector(folder, args.job, args.observer_port)
     deadline = time.monotonic() + args.patience_s
     steps = [(collector.arrived, b"measure"), (collector.measured, b"start")]
     for machines, word in steps if args.bare_s else [(collector.arrived, b"start")]:
         while missing := args.machines - machines:
-            if interrupted.wait(0.1) or time.monotonic() > deadline:
+            time.sleep(0.1)
+            if signals or time.monotonic() > deadline:
                 return f"these machines did not come: {', '.join(sorted(missing))}"
         collector.say(word)
     record = Record(folder / "operator.jsonl")
     hosts = {f"w{it}": nodes.host_of(args, f"w{it}") for it in range(args.workers)}
     record.write("start", hosts=hosts, corpus=args.corpus)
     operator = Operator(args, record)
-    while not (operator.is_job_over(collector.finished) or interrupted.wait(LOOK_EVERY_S)):
+    while not (operator.is_job_over(collector.finished) or signals):
+        time.sleep(LOOK_EVERY_S)
         operator.look()
     # Trainers may have seen the effect of an eviction since the last look.
     operator.look(is_last=True)
