@@ -1,6 +1,7 @@
 //! An epoch is delivered in *legs*, each with a stream of its own. A leg lies within one round, and has at most one tick
 //! of any band, so all that it is decoded with is durable before it begins. Most jobs have one leg an epoch.
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -90,9 +91,9 @@ impl Itinerary {
 
 /// All that the epoch reads, each stretch with the leg from which on it is due. A band's are in the order of time.
 pub(crate) fn stretches_by_leg(grid: &Grid, epoch: Epoch) -> impl Iterator<Item = (Leg, Stretch)> {
-    let mut next_legs = vec![Leg::default(); grid.band_count() as usize];
+    let mut next_legs = FxHashMap::<_, Leg>::default();
     grid.stretches(epoch).into_iter().map(move |stretch| {
-        let next = &mut next_legs[stretch.band as usize];
+        let next = next_legs.entry(stretch.band).or_default();
         let leg = Leg { round: stretch.round, number: 0 }.max(*next);
         *next = Leg { number: leg.number + u32::from(stretch.rows.start == 0), ..leg };
         (leg, stretch)

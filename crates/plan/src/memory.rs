@@ -19,9 +19,6 @@ const MOST_COPIES: f64 = 40.0;
 impl JobSpec {
     /// For a worker with the most readers.
     pub fn worker_memory_bytes(&self, workers: u32, stream: Stream) -> u64 {
-        if let Some(most) = self.like_each_mix().map(|it| it.worker_memory_bytes(workers, stream)).max() {
-            return most;
-        }
         let part = self.grid.as_ref().map_or(1.0 / f64::from(workers), |grid| {
             f64::from(grid.readers.div_ceil(workers.max(1))) / f64::from(grid.readers)
         });
@@ -35,6 +32,12 @@ impl JobSpec {
             let samples = self.sizes.samples() as f64;
             return (of_copies(copies * part * samples, samples) + self.table_bytes(workers)) as u64;
         };
+        if grid.schedule.is_some() {
+            let (places, samples) = (part * self.epoch_samples() as f64, self.sizes.samples() as f64);
+            let listed =
+                copies * places + self.most_samples_in(self.spare * part * self.epoch_bytes() as f64, part);
+            return (of_copies(listed, samples) + places * REPEAT_BYTES) as u64;
+        }
         let disk_bytes = (1.0 + self.spare).max(copies) * part * self.epoch_bytes() as f64;
         let of_sources = grid.sources_of(&self.sizes).into_iter().map(|(source, ids)| {
             let (samples, weight) = (source.samples as f64, source.weight.as_f64());
@@ -51,9 +54,28 @@ impl JobSpec {
         of_sources.sum::<f64>() as u64
     }
 
+    /// How many samples a worker that reads this `part` of each source can keep in so much room.
+    fn most_samples_in(&self, mut room_bytes: f64, part: f64) -> f64 {
+        let sources = self.grid.iter().flat_map(|grid| grid.sources_of(&self.sizes));
+        let mut by_size = Vec::from_iter(
+            sources
+                .map(|(source, ids)| (self.sizes.estimate_range(ids) / source.samples + 1, source.samples)),
+        );
+        by_size.sort_unstable();
+        let kept = |(mean_bytes, samples): (u64, u64)| {
+            let count = (room_bytes / mean_bytes as f64).min(part * samples as f64);
+            room_bytes -= count * mean_bytes as f64;
+            count
+        };
+        by_size.into_iter().map(kept).sum()
+    }
+
     pub fn sender_memory_bytes(&self, workers: u32, stream: Stream) -> u64 {
         let receivers = if stream == Stream::Everything { workers.into() } else { self.copies(workers) };
-        let queued = self.sizes.samples().max(self.epoch_samples()).div_ceil(SEGMENTS.into()) as f64;
+        let is_short = self.schedule().is_some() && stream != Stream::Everything;
+        let queued = if is_short { 0 } else { self.sizes.samples() }
+            .max(self.epoch_samples())
+            .div_ceil(SEGMENTS.into()) as f64;
         (queued * (QUEUED_SAMPLE_BYTES + 4.0 * receivers) + self.table_bytes(workers)) as u64
     }
 

@@ -32,6 +32,11 @@ impl<'a> Band<'a> {
         self.lot.first_band + self.number
     }
 
+    /// Within its lot.
+    pub fn number(&self) -> u32 {
+        self.number
+    }
+
     pub fn lot(&self) -> &'a Lot {
         self.lot
     }

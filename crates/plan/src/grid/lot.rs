@@ -139,7 +139,7 @@ impl Lot {
     }
 
     /// By its number within the lot.
-    pub(super) fn band(&self, number: u32) -> Band<'_> {
+    pub(crate) fn band(&self, number: u32) -> Band<'_> {
         assert!(number < self.bands);
         let run = &self.runs[self.runs.partition_point(|run| run.first_band <= number) - 1];
         Band::new(self, run.shape, number, run.first_row + (number - run.first_band) * run.shape.rows())
@@ -256,6 +256,32 @@ impl Lot {
             parts
         };
         (0..rounds).map(of_round).collect()
+    }
+
+    /// The bands that planning the epoch must look at, by number. They may go round the lot's end. Under a mix they are
+    /// just those that it reads, since each is one row, and no disk keeps anything for the others.
+    pub(crate) fn bands_in_play(&self, epoch: Epoch) -> Range<u32> {
+        if self.content.pace.is_none() {
+            return 0..self.bands;
+        }
+        let (read, bands) = (self.rows_of(epoch), u128::from(self.bands));
+        let first = (read.start % bands) as u32;
+        first..first + (read.end - read.start).min(bands) as u32
+    }
+
+    /// The pass in which the lot stands as the epoch begins.
+    pub(crate) fn pass_at(&self, epoch: Epoch) -> Tick {
+        (self.rows_of(epoch).start / u128::from(self.rows()) % TICKS) as Tick
+    }
+
+    /// As [`Self::ticks_before`], for the [bands in play](Self::bands_in_play).
+    pub(crate) fn ticks_in_play(&self, epoch: Epoch) -> Vec<Option<Tick>> {
+        if self.content.pace.is_none() {
+            return self.ticks_before(epoch);
+        }
+        let tick = self.pass_at(epoch);
+        let tick_of = |number| if number < self.bands { tick.checked_sub(1) } else { Some(tick) };
+        self.bands_in_play(epoch).map(tick_of).collect()
     }
 
     /// Each band's last tick before the epoch, if it has had one.

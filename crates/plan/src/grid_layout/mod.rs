@@ -17,11 +17,16 @@ mod worker;
 
 use smallvec::SmallVec;
 
-use self::{clocks::Clocks, sender::SegmentPlanner, timetable::Timetable, worker::ShareBuilder};
+use self::{
+    clocks::{Clock, Clocks},
+    sender::SegmentPlanner,
+    timetable::Timetable,
+    worker::ShareBuilder,
+};
 use crate::{
-    Broadcast, Budget, DiskLimit, Epoch, Holding, JobSpec, Layout, Leg, Membership, RecordId, Route,
-    SampleId, SendingOrder, Share, StorageMap, Stream, WorkerIx,
-    grid::{Dealing, Grid, Reader},
+    Broadcast, Budget, DiskLimit, Epoch, Holding, JobSpec, Layout, Leg, Membership, RandomKey, RecordId,
+    Route, SampleId, SendingOrder, Share, StorageMap, Stream, WorkerIx,
+    grid::{BandIx, Dealing, Grid, Reader, Tick},
     scheme::{distinct, merge_holdings},
     threads::{in_parallel, threads_for},
 };
@@ -42,6 +47,8 @@ struct LegPlan {
     clocks: Clocks,
     timetable: Timetable,
     has_rounds_of_steps: bool,
+    /// Present if they are few, as in a short epoch of a mix. A plain stream then goes by them, and not through all ids.
+    due_rows: Option<Vec<(BandIx, Tick, u32)>>,
 }
 
 impl LegPlan {
@@ -54,8 +61,30 @@ impl LegPlan {
                 _ => Clocks::new(grid, epoch, leg),
             };
             let has_rounds_of_steps = grid.has_rounds_of_steps(epoch);
-            Self { of: route, timetable: Timetable::new(grid, &clocks), clocks, has_rounds_of_steps }
+            let due_rows = Self::few_due_rows(grid, &clocks, epoch);
+            Self {
+                of: route,
+                timetable: Timetable::new(grid, &clocks),
+                clocks,
+                has_rounds_of_steps,
+                due_rows,
+            }
         })
+    }
+
+    /// They are shuffled, so that any run of segments has some of each source.
+    fn few_due_rows(grid: &Grid, clocks: &Clocks, epoch: Epoch) -> Option<Vec<(BandIx, Tick, u32)>> {
+        grid.lots()[0].content().pace.as_ref()?;
+        let of_band = |band| {
+            clocks
+                .of(grid.band(band))
+                .into_iter()
+                .flat_map(Clock::due_rows)
+                .map(move |(tick, row)| (band, tick, row))
+        };
+        let mut rows = Vec::from_iter(clocks.bands_in_play().flat_map(of_band));
+        RandomKey::new(epoch, "due rows").shuffle(&mut rows);
+        (rows.len() < grid.band_count() as usize / 2).then_some(rows)
     }
 
     /// What these readers draw in the steps of the round, as far as the bands have ticked by this leg.
@@ -103,13 +132,19 @@ impl Layout for GridLayout {
     ) -> Share {
         let (grid, readers) = (&self.grid, self.dealing.readers(worker));
         let plan = LegPlan::cached(&mut self.plan, grid, route);
-        let samples = self.spec.sizes.samples() / u64::from(grid.readers()) * readers.len() as u64;
+        let bands = Vec::from_iter(plan.clocks.bands_in_play());
+        let rows = if self.spec.schedule().is_some() {
+            bands.len() as u64
+        } else {
+            self.spec.sizes.samples() / u64::from(grid.readers())
+        };
+        let samples = rows * readers.len() as u64;
         let threads = threads_for(samples.div_ceil(SAMPLES_A_THREAD));
         // A band that is not scattered has a range of ids, so the threads' holdings are then in order once joined.
-        let edge = |part: usize| (grid.band_count() as usize * part / threads) as u32;
+        let edge = |part: usize| bands.len() * part / threads;
         let parts = in_parallel(Vec::from_iter(0..threads), |part| {
             let mut builder = ShareBuilder::new(plan, stream, readers, held);
-            (edge(part)..edge(part + 1)).for_each(|band| builder.add(grid.band(band)));
+            bands[edge(part)..edge(part + 1)].iter().for_each(|&band| builder.add(grid.band(band)));
             builder.finish()
         });
         let mut parts = parts.into_iter();

@@ -4,8 +4,9 @@ use smallvec::SmallVec;
 
 use super::{LegPlan, clocks::Clock, timetable::Blocks};
 use crate::{
-    Broadcast, Bundle, Mask, SEGMENTS, SampleId, SizeProfile, StorageMap, Stream, WorkerIx, bits,
-    grid::{Arrangement, Band, Dealing, Grid, Order, Reader, Step, Time, Whereabouts, at},
+    Broadcast, Bundle, Mask, ReadingOrder, SEGMENTS, SampleId, SizeProfile, StorageMap, Stream, WorkerIx,
+    bits,
+    grid::{Arrangement, Band, BandIx, Dealing, Grid, Order, Reader, Step, Tick, Time, Whereabouts, at},
     scheme::distinct,
     segments::HEADER_BYTES,
 };
@@ -72,9 +73,32 @@ impl SegmentPlanner<'_> {
         distinct(workers.filter(|&worker| self.map.listens_to(worker, self.segment)))
     }
 
-    /// A plain stream, by ranges of ids.
+    /// A plain stream, by ranges of ids or else by the rows that are due.
     pub fn plain(&self, stream: Stream, emit: &mut dyn FnMut(Broadcast)) {
-        self.ids().filter_map(|sample| self.to_holders(stream, sample)).for_each(emit);
+        let to_holders = |sample| self.to_holders(stream, sample);
+        match self.few_due_rows(stream) {
+            Some(rows) => self.samples_in(rows).into_iter().filter_map(to_holders).for_each(emit),
+            None => self.ids().filter_map(to_holders).for_each(emit),
+        }
+    }
+
+    /// Present if the stream has no other samples.
+    fn few_due_rows(&self, stream: Stream) -> Option<&[(BandIx, Tick, u32)]> {
+        self.plan.due_rows.as_deref().filter(|_| stream != Stream::Everything)
+    }
+
+    /// The segment's part of these rows, in the order of ids. A sample that is read twice comes for the first time.
+    fn samples_in(&self, rows: &[(BandIx, Tick, u32)]) -> Vec<SampleId> {
+        let width = self.grid.readers() as usize;
+        let first_draw = |cell: usize| {
+            let (band, tick, row) = rows[cell / width];
+            let sample = self.grid.band(band).sample(tick, row, (cell % width) as Reader)?;
+            (self.plan.clocks.draws(self.grid, sample).next()?.0 == tick).then_some(sample)
+        };
+        let cells = ReadingOrder::positions(self.segment..self.segment + 1, rows.len() * width);
+        let mut samples = Vec::from_iter(cells.filter_map(first_draw));
+        samples.sort_unstable();
+        samples
     }
 
     /// A plain stream to an epoch of one round. A sample that is read twice comes for the first time, and what is held
@@ -95,7 +119,8 @@ impl SegmentPlanner<'_> {
         };
         let is_first = |&(sample, tick): &_| self.reads_one_pass || first_tick(sample) == Some(tick);
         let read = order.in_segment(self.segment).filter(is_first);
-        let unread = self.ids().take_while(|_| !self.reads_one_pass).filter(|&it| ticks(it).next().is_none());
+        let may_hold_others = !self.reads_one_pass && self.few_due_rows(stream).is_none();
+        let unread = self.ids().take_while(|_| may_hold_others).filter(|&it| ticks(it).next().is_none());
         read.map(|(sample, _)| sample)
             .chain(unread)
             .filter_map(|it| self.to_holders(stream, it))

@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashMap;
+
 use super::clocks::{Clock, Clocks};
 use crate::{
     SEGMENTS,
@@ -14,8 +16,8 @@ use crate::{
 
 pub(super) struct Timetable {
     runs: Vec<Run>,
-    /// For each band, its runs.
-    of_bands: Vec<Range<usize>>,
+    /// For each band that ticks, its runs.
+    of_bands: FxHashMap<BandIx, Range<usize>>,
     bytes: u64,
 }
 
@@ -50,9 +52,9 @@ impl Blocks {
 impl Timetable {
     pub fn new(grid: &Grid, clocks: &Clocks) -> Self {
         let (count, readers) = (grid.band_count(), u64::from(grid.readers()));
-        let mut table = Self { runs: Vec::new(), of_bands: vec![0..0; count as usize], bytes: 0 };
+        let mut table = Self { runs: Vec::new(), of_bands: FxHashMap::default(), bytes: 0 };
         // The largest samples come while disks have most room. After that, any stretch has some of all sizes.
-        let mut order = Vec::from_iter(0..count);
+        let mut order = Vec::from_iter(clocks.bands_in_play());
         order.sort_by_key(|&index| (count - 1 - index).reverse_bits());
         for band in order.into_iter().map(|index| grid.band(index)) {
             let Some(clock) = clocks.of(band).filter(|clock| clock.is_ticking) else { continue };
@@ -67,14 +69,14 @@ impl Timetable {
                 table.runs.push(Run { band: band.index(), blocks, count, bytes_before, block_bytes });
                 table.bytes += count * block_bytes;
             }
-            table.of_bands[band.index() as usize] = first..table.runs.len();
+            table.of_bands.insert(band.index(), first..table.runs.len());
         }
         table
     }
 
     /// Absent if the step has no such blocks.
     pub fn run(&self, band: Band, blocks: Blocks) -> Option<&Run> {
-        self.runs[self.of_bands[band.index() as usize].clone()].iter().find(|run| run.blocks == blocks)
+        self.runs[self.of_bands.get(&band.index())?.clone()].iter().find(|run| run.blocks == blocks)
     }
 
     pub fn segment_of(&self, run: &Run, block: u64) -> u32 {
