@@ -123,6 +123,11 @@ impl Manifest {
                     manifest: Self::within(path, file.clone(), range, Nesting::InMixture)?,
                 });
             }
+            if parts.iter().map(|it| it.manifest.sizes().all_samples()).sum::<u64>()
+                != summary.sizes.all_samples()
+            {
+                return Err(bad("has a source out of place"));
+            }
         }
         Ok(Self(Arc::new(Opened {
             path: path.into(),
@@ -428,7 +433,9 @@ fn read_summary(file: &fs::File, within: Range<u64>, version: u8) -> Option<Summ
     let summary =
         if version == VERSION { Summary::unseal(&sealed) } else { earlier::summary(&sealed, version) };
     summary.filter(|summary| {
-        let slots = if summary.origin.computed().is_some() { 0 } else { summary.sizes.all_samples() };
+        let has_no_slots =
+            summary.origin.computed().is_some() || matches!(summary.origin, Origin::Mixture(_));
+        let slots = if has_no_slots { 0 } else { summary.sizes.all_samples() };
         summary.sizes.is_valid()
             && summary.origin.is_valid()
             && (MIN_SLOT_BYTES..=MAX_ENTRY_BYTES).contains(&summary.slot_bytes)

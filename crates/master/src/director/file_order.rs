@@ -21,6 +21,10 @@ impl Director {
         if stream != Stream::Owners || self.log.link.peers.is_none() || self.has_rounds() {
             return None;
         }
+        // A short epoch of a mix has a few samples of every file, and finding them would take a scan of the whole manifest.
+        if self.spec().schedule().is_some() && self.spec().epoch_samples() < self.spec().sizes.samples() / 2 {
+            return None;
+        }
         let mut line_ups = self.offers().map(|offer| offer.map(|it| it.line_up));
         let Some(first) = line_ups.next() else { return self.goal()?.by_files };
         first.filter(|_| line_ups.all(|other| other == first) && !(starts_early && self.is_any_order_cheap()))
