@@ -24,8 +24,10 @@ use reshuffle_program::{
     job_corpus::JobManifests,
     kept_changes::{self, KeptChanges},
     logging,
+    other_jobs::OwnDrops,
     pinning::{self, ManifestPlace},
     ports::claim_port,
+    takedowns::Takedowns,
     units::show_bytes,
 };
 use reshuffle_shell::ledger::FileLedger;
@@ -128,6 +130,11 @@ impl Launch {
             self.args.job.check_view(&manifest)?;
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
             let kept = if has_readers { read()? } else { Default::default() };
+            let takedowns = &Takedowns::admit(place, &manifest, has_readers)?;
+            if roles.has(NodeKind::Master) {
+                OwnDrops { job: &self.args.job, recorded: &stored.changed, takedowns }
+                    .warn_of_others(&kept, place, &manifest);
+            }
             kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
             let resumed = Vec::from_iter(earlier_jobs.iter().filter(|it| self.resumes(it, &manifest)));
             let is_resumed = !resumed.is_empty();
