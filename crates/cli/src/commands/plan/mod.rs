@@ -20,7 +20,7 @@ use reshuffle_forecast::{
     Forecast, Idle, Job, KeyBytes, Rates, StoreForecast, Training, Warning, forecast, idle_times,
     least_passes, least_spare, steady_forecast, warnings,
 };
-use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile};
+use reshuffle_plan::{Budget, JobSpec, Membership, SampleId, SchemeKind, SizeProfile, grid::MixError};
 use reshuffle_program::{
     corpus::CorpusSpec,
     flags::{self, CorpusFlags, JobFlags, Transport},
@@ -148,7 +148,12 @@ pub fn run(args: Args) -> Result<()> {
     let mut job = args.job(&corpus, rates, validation)?;
     let with_validation = JobSpec { sizes: corpus.profile.clone(), ..job.spec.clone() };
     flags::check_spec(&with_validation)?;
-    with_validation.check_mixes()?;
+    with_validation.check_mixes().map_err(|error| match error {
+        MixError::Unknown { name, .. } => anyhow!(
+            "--mix names {name}, which is no --source; correct the name. Plan knows no additions, so list those as sources"
+        ),
+        error => error.into(),
+    })?;
     let mixes = MixReport::of(&job.spec);
     job.spec = job.spec.like_the_heaviest_mix();
     let warnings =
