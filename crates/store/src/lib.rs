@@ -30,6 +30,7 @@ mod data;
 mod disk;
 mod draft;
 mod error;
+mod fresh;
 mod header;
 mod holdings;
 mod index;
@@ -58,6 +59,7 @@ pub use disk::{
     free_bytes,
 };
 pub use error::{DiskError, OpenError, Rejected};
+pub use fresh::{FreshRecords, Since};
 pub use header::Header;
 pub use holdings::Round;
 pub use landing::{Landed, Landing};
