@@ -106,9 +106,6 @@ BUGS = {
             "u128::from(self.of_source.rows_in(epoch)) * u128::from(epoch) +",
         )
     ],
-    "keep a release that was made under another mix": [
-        ("master/src/roster.rs", "it.additions(), it.schedule())", "it.additions())")
-    ],
     "resume a step too early": [
         ("plan/src/grid/table.rs", "if step >= from_step", "if step + 1 >= from_step")
     ],
@@ -472,7 +469,6 @@ BUGS = {
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
     "take a source's place in its rows from the present mix alone",
-    "keep a release that was made under another mix",
     "repeat no late fetch",
     "refill from no last owner",
     "refill from senders",

@@ -154,3 +154,32 @@ fn forget_the_oldest(workers: &mut Workers, former: &[String]) {
         workers.remove(name);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_plan::{SchemeKind, SizeProfile, grid::Schedule};
+    use reshuffle_wire::control::Release;
+
+    use super::*;
+    use crate::Expected;
+
+    #[test]
+    fn other_mixes_overrule_the_release_and_the_same_rows_do_not() {
+        let job = |later: &str| {
+            let sizes = SizeProfile::of(80, |_| 1);
+            let mut spec = JobSpec::of_sizes(SchemeKind::Uncoded, 2.0, sizes).with_readers(2);
+            let mixes = ["a=1,b=1", later].map(|mix| mix.parse().unwrap());
+            spec.grid.as_mut().unwrap().schedule = Schedule::new(4, mixes.into()).ok();
+            spec
+        };
+        let members = Membership::numbered(2).unwrap();
+        let release = Release { serial: 1, epoch: 3, checkpoint: None, members: members.clone() };
+        let decided = Decisions::first(None, job("a=1,b=3@3ep"), members).releasing(release.clone(), false);
+        for (later, is_other) in [("b=75,a=25@3ep", false), ("a=3,b=1@3ep", true)] {
+            let order = Expected::exactly(&job(later)).other_order_than(&decided.spec);
+            let after = started_anew(decided.clone(), None, order);
+            assert_eq!(after.roster.launch.overrules(&release), is_other);
+            assert_eq!(after.spec, if is_other { job(later) } else { decided.spec.clone() });
+        }
+    }
+}
