@@ -43,7 +43,9 @@ def idle(args: argparse.Namespace, folder: Path) -> None:
             return waits
 
         waits = [max(it) for it in zip(*in_parallel(train, job.workers), strict=True)]
-    print(f"{args.transport}: the longest wait for each epoch was", ", ".join(f"{it:.3f}" for it in waits), "s")
+    print(
+        f"{args.transport}: the longest wait for each epoch was", ", ".join(f"{it:.3f}" for it in waits), "s"
+    )
     print(f"idle for {sum(waits[1:]) / (args.epoch_s * len(waits[1:])):.2%} of the time after the first")
 
 
@@ -69,7 +71,9 @@ def link(args: argparse.Namespace, folder: Path) -> None:
                     for epoch in some:
                         keys[epoch] = [key for part in job.epoch(epoch).values() for key in part.keys]
                     last = some[-1]
-                    wait_until(lambda it=job, last=last: it.status()["epochs"][-1]["epoch"] == last, "it counts")
+                    wait_until(
+                        lambda it=job, last=last: it.status()["epochs"][-1]["epoch"] == last, "it counts"
+                    )
                     sent = sum(it["payload_bytes"] for it in job.status()["epochs"]) / size
             beyond = (sent - len(set().union(*keys.values()))) / (steps * readers)
             print(f"{title}, {when}: {beyond:.2f} epochs' bytes beyond each sample once")
@@ -100,7 +104,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("part", choices=parts)
     parser.add_argument("--transport", default="peers")
-    parser.add_argument("--epoch-s", type=float, default=60, help="how long an epoch's training takes, for idle")
+    parser.add_argument(
+        "--epoch-s", type=float, default=60, help="how long an epoch's training takes, for idle"
+    )
     parser.add_argument("--dir", help="for the workers' folders")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=args.dir) as folder:

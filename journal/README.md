@@ -714,6 +714,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [When a newcomer takes a silent machine's place](a-newcomer-takes-a-silent-machines-place.md)
 - [Automatic senders](automatic-senders.md)
 - [Views](views.md)
+- [Mixes that change at an epoch](mixes.md)
 - [Mixes in a state](mixes-in-a-state.md)
 - [A first pass in file order](a-first-pass-in-file-order.md)
 - [Reading on threads](reading-on-threads.md)

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from cluster import PATIENCE_S, Cluster, in_parallel, output_of, write_corpus
+from cluster import PATIENCE_S, Cluster, in_parallel, output_of, wait_until, write_corpus
 from launches import assert_refused_by_all, finish
 from recipes import command
 from test_bad_input import assert_refused
@@ -86,6 +86,19 @@ def test_a_relaunch_changes_the_mix_of_an_epoch_that_was_released(tmp_path, line
     assert [sources_of(keys) for keys in after] == [{"web", "code"}] * 2 + [{"web", "math"}] * 3
     assert after == [shown([*line, *more, *FIRST, *THEN], epoch) for epoch in range(5)]
     assert_no_early_repeat(after, samples)
+
+
+def test_the_next_epoch_comes_while_trainers_hold_theirs_and_disks_are_full(up, tmp_path, line, samples):
+    job = up(2, *line[:-1], 32, *FIRST, "--transport", "peers", corpus=tmp_path)
+
+    def holds_the_next(epoch):
+        status = job.status()
+        is_whole = all(0 < it["slice_samples"] == it["held_samples"] for it in status["workers"])
+        return is_whole and status["next"]["epoch"] == epoch + 1
+
+    for epoch in range(5):
+        read(job, epoch, samples)
+        wait_until(lambda epoch=epoch: holds_the_next(epoch), "the next epoch has come")
 
 
 def test_new_machines_read_an_added_source_when_a_mix_says_so(site, tmp_path, line, samples):

@@ -24,7 +24,7 @@ impl Cluster {
         let (sizes, count) = (self.manifest.sizes(), u64::from(nodes.workers.count()));
         let limit = nodes.worker.disk_limit();
         let spare = if let DiskLimit::OwnSpare(own) = limit { own } else { job.spare };
-        let slices = (1.0 + spare) * sizes.bytes() as f64;
+        let slices = (1.0 + spare) * job.spec(&self.manifest).epoch_bytes() as f64;
         let by_default = (slices + sizes.validation_bytes() as f64) / count as f64;
         let budget = limit.fixed_bytes().unwrap_or(by_default as u64).min(sizes.all_bytes());
         let mean_sample_bytes = sizes.bytes() as f64 / sizes.samples() as f64;

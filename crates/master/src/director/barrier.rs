@@ -216,6 +216,9 @@ impl Director {
             let segments = match goal {
                 Goal { by_files: Some(_), .. } => SegmentScheduler::by_files(self.spec().sizes.bytes()),
                 Goal { early_start: Some(_), .. } if !self.has_rounds() => self.scheduler_in_reading_order(),
+                Goal { stream, .. } if self.spec().schedule().is_some() && stream != Stream::Everything => {
+                    SegmentScheduler::new(self.spec().epoch_bytes())
+                }
                 Goal { stream: Stream::Step, .. } => SegmentScheduler::new(self.spec().sizes.bytes() / 4),
                 _ => SegmentScheduler::new(self.spec().sizes.bytes()),
             };

@@ -36,7 +36,7 @@ impl Exchange {
 }
 
 impl DiskPlan {
-    pub(super) fn begin_exchange(&mut self, owed: &[SampleId], kept: &[SampleId]) {
+    pub(super) fn begin_exchange(&mut self, owed: &[SampleId], kept: &[SampleId], gives_up_kept: bool) {
         if owed.is_empty() && kept.is_empty() && self.stream != Stream::Exchange {
             return;
         }
@@ -59,7 +59,8 @@ impl DiskPlan {
             + self.totals().incoming_bytes / SLACK_DIVISOR
             + self.totals().validation_bytes;
         let kept_bytes = kept.map(|entry| entry.size).sum();
-        self.exchange.lasting_kept_bytes = self.budget_bytes().saturating_sub(needed_bytes).min(kept_bytes);
+        let room_bytes = if gives_up_kept { 0 } else { self.budget_bytes().saturating_sub(needed_bytes) };
+        self.exchange.lasting_kept_bytes = room_bytes.min(kept_bytes);
         self.exchange.surplus_kept_bytes = kept_bytes - self.exchange.lasting_kept_bytes;
     }
 

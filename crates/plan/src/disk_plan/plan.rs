@@ -87,7 +87,7 @@ impl DiskPlan {
         }
         plan.count_on_resends(share.epoch, &mut arrivals);
         plan.choose_wants(arrivals);
-        plan.begin_exchange(&share.owed, &share.kept);
+        plan.begin_exchange(&share.owed, &share.kept, share.gives_up_kept);
         plan.keep_copies(&share.copies, &share.older_copies);
         plan.accounts.find_spent();
         plan

@@ -26,6 +26,8 @@ pub struct Share {
     pub owed: Vec<SampleId>,
     /// What other workers will come for in later exchanges. It stays as far as there is room.
     pub kept: Vec<SampleId>,
+    /// Whether those make way for the coming slice at once. Otherwise it waits for trainers' discards, to spare them.
+    pub gives_up_kept: bool,
     /// Samples that a peer may ask for if it has to refill its disk. They stay until their room is wanted.
     pub copies: Vec<SampleId>,
     /// Likewise, from the epoch before the last. They stay only if the budget has room for nearly all. Sorted.
@@ -55,6 +57,7 @@ impl Share {
         tiles: Vec::new(),
         owed: Vec::new(),
         kept: Vec::new(),
+        gives_up_kept: false,
         copies: Vec::new(),
         older_copies: Vec::new(),
         weights: Vec::new(),

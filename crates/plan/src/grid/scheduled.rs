@@ -90,6 +90,17 @@ impl JobSpec {
         schedule.mixes().iter().map(|(_, rows)| bytes_under(rows)).collect()
     }
 
+    /// Whether the epoch has a mix whose sources do not all fit on the workers' disks. Senders then supply a part of every
+    /// epoch, and trainers would wait for that part if the disks clung to what was read. See journal/mixes.md.
+    pub(crate) fn does_mix_outgrow_the_disks(&self, epoch: Epoch) -> bool {
+        let mix = self.schedule().and_then(|schedule| schedule.mixes_up_to(epoch).last());
+        let Some((grid, (_, rows))) = self.grid.as_ref().zip(mix) else { return false };
+        let read =
+            grid.sources_of(&self.sizes).into_iter().filter(|(source, _)| rows.contains_key(&source.name));
+        let bytes: u64 = read.map(|(_, ids)| self.sizes.estimate_range(ids)).sum();
+        bytes as f64 > (grid.unread_slices() + self.spare) * self.epoch_bytes() as f64
+    }
+
     /// What an epoch of each mix reads in all.
     pub(crate) fn epoch_bytes_by_mix(&self) -> Vec<u64> {
         self.bytes_by_mix().into_iter().map(|it| it.into_iter().fold(0, u64::saturating_add)).collect()

@@ -157,7 +157,8 @@ impl Layout for GridLayout {
         let settings = self.spec.grid.as_ref().expect("the job has readers");
         let sources = settings.sources_of(&self.spec.sizes).into_iter();
         let weights = sources.map(|(source, ids)| (ids.end, settings.weight_in(epoch, &source))).collect();
-        let mut share = Share { epoch, has_fixed_packets: true, weights, ..first };
+        let gives_up_kept = self.spec.does_mix_outgrow_the_disks(epoch);
+        let mut share = Share { epoch, has_fixed_packets: true, weights, gives_up_kept, ..first };
         for part in parts {
             share.holdings.extend(part.holdings);
             share.arrivals.extend(part.arrivals);
