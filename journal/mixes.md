@@ -48,11 +48,13 @@ We also thought of sparing only the sources that fit. With many of middling size
 
 `benchmarks/mixes.py idle` has four workers, 130 million samples of 4 KB, a link of 1 Gbit/s, and epochs of 262 MB that take a minute. Each figure is one run of a debug build, over four epochs after the first.
 
-| idle | before | now |
+| idle, while builds shared the cores | before | now |
 |---|---|---|
-| `peers` | 1.5% | PEERS |
-| `relay` | 0.34% | RELAY |
-| `multicast` | not run | MULTI |
+| `peers` | 1.5% | 0.73% |
+| `relay` | 0.34% | 0.47% |
+| `multicast` | not run | 0.64% |
+
+The waits that remain, 0.2 to 0.5 s an epoch, were not broken down. Relay's two figures differ only by noise, since its path did not change.
 
 `benchmarks/mixes.py link` counts what senders send under `peers` beyond each sample once, in epochs' bytes, with eight workers and a spare of 2.
 
