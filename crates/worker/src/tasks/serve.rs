@@ -1,20 +1,18 @@
 //! Reading samples for another worker. They are not hashed here, since that worker must do so anyway.
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use reshuffle_node::LinkId;
-use reshuffle_plan::{SHORT_SAMPLE_BYTES, SampleId};
 use reshuffle_store::{
     Disk,
-    tasks::{LabelTask, ReadTask},
+    tasks::{LabelTask, Neighbours, ReadTask},
 };
 use reshuffle_wire::{block::Header, message, peer::FromPeer, pool::Pool, voucher::Voucher};
-use rustc_hash::FxHashMap;
-use smallvec::smallvec;
 
 pub struct ServeTask {
     pub caller: LinkId,
     pub labels: LabelTask,
-    pub vouchers: Vec<(SampleId, Voucher)>,
+    /// One for each sample of `labels`.
+    pub vouchers: Vec<Voucher>,
     pub stripe: u32,
     pub buffers: Pool,
 }
@@ -22,65 +20,63 @@ pub struct ServeTask {
 pub struct Served {
     pub caller: LinkId,
     pub message_bytes: u64,
-    /// The head and the tail of a [`FromPeer::Blocks`], unless the task's thread has sent them.
-    pub unsent: Option<[Bytes; 2]>,
+    /// The head and the tail of each [`FromPeer::Blocks`], unless the task's thread has sent them.
+    pub unsent: Vec<[Bytes; 2]>,
 }
 
 impl ServeTask {
-    /// Leaves out what cannot be read. The caller then turns to a sender.
-    pub fn run(self, disk: &dyn Disk) -> Served {
-        let (mut heads, mut to_read) = (Vec::new(), Vec::new());
-        let vouchers = FxHashMap::from_iter(self.vouchers);
-        self.labels.read_ahead(disk);
-        for (label, read) in self.labels.run(disk) {
-            let voucher = vouchers.get(&label.sample).copied().unwrap_or_default();
-            let header = Header::new(vec![label], smallvec![1], self.stripe);
-            if header.stripe < header.stripes() {
-                let start = heads.len();
-                header.write(&mut heads);
-                to_read.push((
-                    start..heads.len(),
-                    header.span(0).start,
-                    header.payload_bytes(),
-                    read,
-                    voucher,
-                ));
-            }
+    /// Answers one caller's requests in order. `send` gets each answer while that is in the core's cache, and may hand it back.
+    pub fn run_all(
+        tasks: Vec<Self>,
+        disk: &dyn Disk,
+        send: impl Fn(LinkId, [Bytes; 2]) -> Option<[Bytes; 2]>,
+    ) -> Served {
+        let mut served = Served { caller: tasks[0].caller, message_bytes: 0, unsent: Vec::new() };
+        for task in tasks {
+            let message = task.run(disk);
+            served.message_bytes += (message[0].len() + message[1].len()) as u64;
+            served.unsent.extend(send(served.caller, message));
         }
+        served
+    }
+
+    /// Leaves out what cannot be read. The caller then turns to a sender.
+    fn run(self, disk: &dyn Disk) -> [Bytes; 2] {
+        let (mut heads, mut to_read) = (Vec::new(), Vec::with_capacity(self.vouchers.len()));
+        self.labels.read_ahead(disk);
+        self.labels.run(disk, |nth, label, read| {
+            let start = heads.len();
+            if let Some(span) = Header::write_single(&label, self.stripe, &mut heads) {
+                let bytes = (span.end - span.start) as usize;
+                to_read.push((start..heads.len(), span.start, bytes, read, self.vouchers[nth]));
+            }
+        });
+        to_read.sort_by_key(|(.., read, _)| read.offset());
         let payload_bytes: usize = to_read.iter().map(|(_, _, bytes, ..)| bytes).sum();
         let (mut buffer, mut listed, mut end) =
             (self.buffers.take(heads.len() + payload_bytes), Vec::new(), 0);
-        let mut ahead = Bytes::new();
+        let mut rest = &mut buffer[..];
+        let places = to_read.iter().filter_map(|(head, offset, bytes, read, _)| {
+            Some((read, *offset, &mut rest.split_off_mut(..head.len() + bytes)?[head.len()..]))
+        });
+        // The long samples are in their places for as long as none before them is left out.
+        let has_long = ReadTask::run_once(disk, places.filter(|(read, ..)| read.is_long())).is_ok();
+        let mut near = Neighbours::default();
         for (number, &(ref head, offset, bytes, ref read, voucher)) in to_read.iter().enumerate() {
-            if ahead.is_empty() && self.stripe == 0 {
-                ahead = read_run(disk, to_read[number..].iter().map(|(_, _, bytes, read, _)| (*bytes, read)))
-                    .unwrap_or_default();
-            }
+            let later = to_read[number + 1..].iter().map(|(.., read, _)| read);
             let length = head.len() + bytes;
             let (into_head, into_payload) = buffer[end..end + length].split_at_mut(head.len());
             into_head.copy_from_slice(&heads[head.clone()]);
-            if ahead.try_copy_to_slice(into_payload).is_ok() || read.run(disk, offset, into_payload).is_ok() {
+            let is_in_place = has_long && read.is_long() && listed.len() == number;
+            if is_in_place
+                || near.read(disk, read, later, into_payload)
+                || read.run(disk, offset, into_payload).is_ok()
+            {
                 listed.push((length as u32, voucher));
                 end += length;
             }
         }
         let head = Bytes::from(message::encode_head(&FromPeer::Blocks(listed), end));
-        Served {
-            caller: self.caller,
-            message_bytes: (head.len() + end) as u64,
-            unsent: Some([head, self.buffers.share(buffer).slice(..end)]),
-        }
+        [head, self.buffers.share(buffer).slice(..end)]
     }
-}
-
-/// By one read, the first of these samples as far as they are short and lie end to end. Absent unless those are several.
-fn read_run<'a>(disk: &dyn Disk, samples: impl Iterator<Item = (usize, &'a ReadTask)>) -> Option<Bytes> {
-    let mut short = samples.take_while(|&(bytes, _)| bytes as u64 <= SHORT_SAMPLE_BYTES);
-    let ((mut run_bytes, first), mut run) = (short.next()?, None);
-    for (bytes, read) in short {
-        let Some(longer) = run.as_ref().unwrap_or(first).joined_with(read) else { break };
-        (run, run_bytes) = (Some(longer), run_bytes + bytes);
-    }
-    let (run, mut bytes) = (run?, vec![0; run_bytes]);
-    run.run(disk, 0, &mut bytes).ok().map(|()| bytes.into())
 }
