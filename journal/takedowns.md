@@ -21,7 +21,7 @@ So the command first writes one object twice, and goes on only if the second wri
 Ids are small, and a master needs no manifest for them. But `reshuffle index` replaces a manifest at a path, and every id then moves. Keys survive that, but a row's key is its position.
 So a file has the ids, and for each sample 8 bytes of hash of its key and 8 of its content: 22 MB at the cap. In another manifest it has the same keys, and the same bytes where a key is gone or has changed.
 
-The first rule for bytes had no limit. One empty row that was taken down and deleted would then have taken millions of others down, and stopped every job at its limit on drops. Bytes that over eight samples have now count as boilerplate.
+The rule for bytes needs a limit. Otherwise one empty row that is taken down and deleted would take millions of others down, and stop every job at its limit on drops. Bytes that over eight samples have now count as boilerplate.
 
 ## The look before a release
 
@@ -32,9 +32,9 @@ A look must begin after the epoch is asked for. It could begin at the first memb
 - **Routine looks are needed anyway.** Files may be deleted at once, and a delivery that waits for one reaches no release.
 - **A store that is down costs 5 s once,** and then 1 s whenever a new look is begun. A file that is there but damaged holds the job, since going on would train on known takedowns.
 
-A first design wrote each takedown into the job's own change files too, as any change that a record has. Those files tie a name to its settings, so one takedown would have refused every named job after an unnamed trial. A job now writes them only once it has a change of its own.
+Left alone, a master would write each takedown into the job's own change files too, as any change that its record has. Those files tie a name to its settings, so one takedown would refuse a named job after an unnamed trial. So a job writes them only once it has a change of its own.
 
-## What the first version missed
+## What else had to change
 
 - `Dataset(corpus=...)` copies its manifest, and so escaped. It now leaves a link to the original beside the copy.
 - Staged copies are of whole files, so a job on a view kept the bytes of taken-down samples that it had not chosen. Its senders now erase those.
@@ -52,15 +52,17 @@ A first design wrote each takedown into the job's own change files too, as any c
 | the first sample of `open` after that | 0.018 to 0.024 | 0.11 to 0.12 |
 | the same through a view | 0.021 to 0.027 | 0.66 to 0.82 |
 | the same after indexing anew, with no notes | 0.027 to 0.034 | 10.9 to 11.7 |
+| the same with notes, in a later build | 0.019 to 0.022 | 0.12 to 0.15 |
 
-A takedown reads the manifest until it has found all keys, as `corpus drop` does. The last row was the worst gap, since each `open` searched the new manifest. `index` now notes what it has found.
+A takedown reads the manifest until it has found all keys, as `corpus drop` does. Indexing anew was the worst gap, since each `open` searched the new manifest. `index` now notes what it has found.
 
 ## Checks
 
-The check of promises has a round `takedowns`. We planted a bug, by which a release asks for no look (`asked != self.watch.asked` in `takedown_watch.rs` made false). Seed 11 then had 227 breaches of `corpus_is_kept` in its first job, and four tests failed. Without the bug that seed was clean.
+The check of promises has a round `takedowns`. We planted a bug, by which a release asks for no look (`asked != self.watch.asked` in `takedown_watch.rs` made false). Seed 11 then had 227 breaches of `corpus_is_kept` in its first job, and four tests failed. Without the bug that seed was clean, and so were six more jobs with the round, among them three on a view under etcd.
 The simulation has no files beside a manifest, so it does not have takedowns.
 
 ## A master with no corpus
 
 [A check](checks-after-the-four-rules.md) once had `corpus add` refused, after all masters had restarted on blank disks with no `--corpus`. Such a master already read changes at the record's `--manifest`.
 It now writes them there too, under the same guard against empty mount points, and the command finds the job's manifest or view at that place.
+That seed was then clean, run with `--skip takedowns`.
