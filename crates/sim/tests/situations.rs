@@ -61,7 +61,7 @@ situations! {
     a_sample_is_written_by_the_lane_that_receives_it:
         2_970_000_850, "a sample that has landed is put";
     the_samples_of_an_overruled_addition_leave_room_for_the_rest_of_an_epoch:
-        400_390_060_324, "a worker drops the samples of an overruled addition";
+        400_390_060_493, "a worker drops the samples of an overruled addition";
     samples_that_are_dropped_before_any_release_leave_the_disks_at_once:
         400_390_060_133, "a worker erases a sample that was dropped before any release";
     a_read_waits_for_no_more_than_two_rounds:
@@ -73,13 +73,13 @@ situations! {
     the_validation_part_is_not_held_up_by_the_fetches_of_an_early_start:
         2_250_001_443, "trainers wait for their validation part before an early release";
     a_recovery_that_is_cut_short_can_be_repeated:
-        11_220_000_197, "a store opens with the record of a move that was torn";
+        11_220_001_745, "a store opens with the record of a move that was torn";
     a_launch_on_fewer_machines_can_validate_first_on_a_small_disk:
         1_750_009_226, "an earlier launch's slice makes way for the validation part";
     an_earlier_launch_does_not_evict_a_worker_that_it_turns_away:
         1_750_009_404, "a master turns away a worker of a later launch";
     a_lease_that_is_refused_after_a_wipe_holds_nothing_over:
-        413_220_000_285, "the lease of a slice that was held over is refused";
+        413_220_002_676, "the lease of a slice that was held over is refused";
     repairs_for_workers_that_have_left_do_not_hold_up_the_members:
         1_750_009_405, "a sender drops the repairs of a worker that has left";
     a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck:
@@ -89,9 +89,9 @@ situations! {
     trainers_may_be_given_a_slice_that_was_released_before_the_last:
         10_220_005_007, "a worker serves a slice between the last that trainers had and the last release";
     a_lease_that_was_given_up_for_other_members_stays_revoked_when_the_members_change_back:
-        11_220_000_546, "all ranks ask for their epoch again after the members have changed";
+        11_220_000_763, "all ranks ask for their epoch again after the members have changed";
     a_wiped_worker_may_hear_what_its_trainers_hold_before_it_hears_of_its_launch:
-        1_750_009_487, "a worker hears what its trainers hold before it hears of its launch";
+        1_750_009_714, "a worker hears what its trainers hold before it hears of its launch";
     a_read_in_an_early_start_does_not_wait_long_behind_other_fetches:
         95_028_415, "a read waits while a long stream goes by", "a read hurries a fetch in an early start";
     a_read_does_not_wait_behind_all_the_ordinary_fetches_of_a_repeated_source:
@@ -121,11 +121,11 @@ situations! {
     a_holder_that_is_wiped_and_then_put_back_from_a_copy_counts_as_an_old_one:
         10_890_042_200, "a holder that was wiped is put back from a copy";
     a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back:
-        13_430_002_270, "an operator empties a worker's folder that is of another run";
+        13_430_002_473, "an operator empties a worker's folder that is of another run";
     a_worker_whose_retries_have_no_room_tells_the_master:
-        2_970_003_797, "only samples that wait for a retry lack room";
+        2_970_006_663, "only samples that wait for a retry lack room";
     a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled:
-        13_430_001_716, "a first release is overruled";
+        13_430_002_671, "a first release is overruled";
     a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one:
         13_410_000_213, "a worker comes back on a disk from before a launch or an upgrade";
     after_a_fork_a_worker_serves_what_was_asked_for_whatever_the_lost_line_had_reached:
@@ -149,7 +149,7 @@ situations! {
         "the job has no faults",
         "a worker that reads have made unready does not hold the next round back";
     a_launch_is_repeated_only_with_the_promise_of_every_ledger:
-        14_191_008_801, "a repeated launch waits for a slow ledger";
+        14_191_011_769, "a repeated launch waits for a slow ledger";
     the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade:
         13_441_005_515, "a job whose history has forked is upgraded";
     reads_in_file_order_wait_no_longer_than_the_pass:
