@@ -736,6 +736,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Reading ahead for peers, and padded writes](reading-ahead-for-peers-and-padded-writes.md)
 - [The bookkeeping of short samples](the-bookkeeping-of-short-samples.md)
 - [Tiles](tiles.md)
+- [Runs of short samples](runs-of-short-samples.md)
 - [Batches are read straight into their tensor](batches-in-place.md)
 - [A machine is lost while all ranks wait for an epoch](a-loss-while-all-ranks-wait.md)
 - [A late quorum could still complete an early eviction, under the next master](a-late-quorum-under-the-next-master.md)

@@ -54,7 +54,7 @@ These are seconds from the handover to the first batch. The machine was shared, 
 | Samples that are pinned in bulk join the queue too | 1.2 to 4.3, with 1.5 s of CPU |
 | Tasks, and pins beside a waiting read, of 2,048 samples | 0.6 to 2.4 |
 
-**It is still slower than 0.4.0.** The tenth batch came 0.7 to 2.3 s after the handover, against 0.4 to 0.9, and the handover itself 0.5 to 2.6 s later, which was not looked into. A sample that its holder lacks takes a task, a peer and then a sender, where it took one fetch.
+**That was still slower than 0.4.0,** until [the missing slice got its rows](runs-of-short-samples.md#a-replaced-machine). The tenth batch came 0.7 to 2.3 s after the handover, against 0.4 to 0.9, and the handover itself 0.5 to 2.6 s later, which was not looked into. A sample that its holder lacks takes a task, a peer and then a sender, where it took one fetch.
 To fetch the first thousand samples from a sender would hide that from the first batch and not from the tenth, so it was not built. Most of the loop's remaining time is lookups in the plan's `RecordMap`.
 
 A restart with the folder kept is as fast as in 0.4.0: a worker had its first batch after 0.9 to 1.1 s against 1.0 to 1.2, and a whole job after 1.8 to 2.2 s against 1.8 to 2.0.

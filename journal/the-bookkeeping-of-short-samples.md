@@ -1,5 +1,7 @@
 # The bookkeeping of short samples
 
+[A later entry](runs-of-short-samples.md) found what this one missed.
+
 **The aim** was twice 0.4.0's rate in memory, at 4 KB and at 500 B. **It is missed: the rate did not move.** On a quiet machine of 32 cores, `reshuffle-roofline --rows worker_between_peers` gave 3.3 Gbit/s at 4 KB and
 1.0 at 1 KB, both for 0.4.0 and for the build that [tried tiles](tiles.md#what-each-part-gave), in one run each. Accounting for runs in place of samples was not built.
 [Three later runs in turn](lanes.md#measured-again), with all the other changes, gave 1.23 times 0.4.0's rate at 4 KB.

@@ -1,5 +1,7 @@
 # Tiles
 
+[A later entry](runs-of-short-samples.md) keeps tiles whole, and has today's figures.
+
 ## The problem
 
 Under `peers` a slice arrives in no useful order, and is read twice: by trainers in the order of its positions, and by each next owner. Once it is larger than the page cache, every short sample
