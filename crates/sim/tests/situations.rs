@@ -85,7 +85,7 @@ situations! {
     a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck:
         1_583_016_438, "resent datagrams take an epoch past its usual deadline";
     a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed:
-        22_073, "a failed opening of a store tears a copy";
+        28_519, "a failed opening of a store tears a copy";
     trainers_may_be_given_a_slice_that_was_released_before_the_last:
         10_220_005_007, "a worker serves a slice between the last that trainers had and the last release";
     a_lease_that_was_given_up_for_other_members_stays_revoked_when_the_members_change_back:
