@@ -25,7 +25,7 @@ def test_a_whole_life_under_changing_mixes_keeps_the_promises(
     tmp_path: Path, seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.delenv("RESHUFFLE_ON_DISKS_ONLY", raising=False)
-    MixedLife(tmp_path, seed).live(launches=8 if ASKED else 4)
+    MixedLife(tmp_path, seed).live(launches=8 if ASKED else 3)
 
 
 def test_the_model_refuses_doctored_orders() -> None:

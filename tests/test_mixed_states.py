@@ -231,7 +231,7 @@ def start(sources, tmp_path):
     return lambda *mixes: Cluster(None, tmp_path / "run", 1, *named, *flags_of(*mixes))
 
 
-@pytest.mark.parametrize("kind", [Stream, EpochLoader])
+@pytest.mark.parametrize("kind", [Stream, pytest.param(EpochLoader, marks=pytest.mark.slow)])
 def test_one_ranks_commit_begins_an_epoch_for_all(start, tmp_path, kind):
     with start(FIRST) as cluster:
         run_group(tmp_path, partial(save_apart, kind, tmp_path), [cluster.socket("w0")] * 2)
