@@ -28,7 +28,16 @@ To restart only once the masters say that the others have gone on was the first 
 
 ## What it gains
 
-FIGURES
+`make churn` with four machines and a group's timeout of 60 s, on four busy cores. One run each; "before" is an optimised build and "after" a debug build.
+
+| faults | before | after |
+|---|---|---|
+| `cut:75` | The rendezvous was closed, and the launch ended. | A group of all four 9.6 s after the cut had healed, and a batch 0.1 s later. |
+| `cut:56` | Not run. | The same, after 12.6 s and 0.1 s. |
+| `cut:40` | Not run. | No restart. |
+| `displace:8`, twice, with `--max-restarts 0` | The first machine woke, its ranks failed, and its agent closed the rendezvous. The next replacement could not join, and the job stood for `--evict-after`. | Groups after 23 and 19 s, and a batch 0.1 s later. |
+
+With restarts left, three displaced machines did no lasting harm before either, though one group took 41 s and not 21. So it was the agent's *end*, and not its joining, that ended launches.
 
 ## What is left
 

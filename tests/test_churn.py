@@ -46,7 +46,7 @@ def test_the_judge_sees_wrong_bytes_and_forgets_a_step_that_was_never_saved():
     [
         "--seed 1 --minutes 1",
         "--faults cut:75",
-        "--faults displace:0",
+        "--faults displace:8 displace:8 --max-restarts 0",
         "--faults kill --in-the-fill --max-restarts 0 --pass-epochs 8",
         "--faults power_loss --in-the-fill --group-timeout-s 1800 --pass-epochs 8",
     ],
