@@ -8,6 +8,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [The baseline, and where we stand against it](the-baseline.md): the first whole job, and every aim measured against it
 - [Whole jobs, measured again for 0.3.0](whole-jobs-measured-again.md): what the rebuilt nodes changed
 - [On real machines: throughput, and faults under load](on-real-machines.md): throughput and faults on 41 machines
+- [Where the time goes](where-the-time-goes.md): 240 machines against their hardware's limit, and the tails that this showed
 - [Two billion samples on 1,000 workers](two-billion-samples.md): a whole job, checked by checksums
 - [One real worker at full size](one-real-worker.md): one worker with a slice of 8 GB, and whole jobs by commit
 - [A fair comparison](a-fair-comparison.md): how the other loaders were set up
@@ -713,6 +714,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [When a newcomer takes a silent machine's place](a-newcomer-takes-a-silent-machines-place.md)
 - [Automatic senders](automatic-senders.md)
 - [Views](views.md)
+- [Mixes that change at an epoch](mixes.md)
+- [Takedowns](takedowns.md)
+- [Mixes in a state](mixes-in-a-state.md)
 - [A first pass in file order](a-first-pass-in-file-order.md)
 - [Reading on threads](reading-on-threads.md)
 - [A broken machine is told to leave](a-broken-machine-leaves.md)
@@ -721,11 +725,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Refill from peers](refill-from-peers.md)
 - [The cold start, against WebDataset](the-cold-start.md)
+- [The store in a job's whole life](the-store-in-a-whole-life.md)
 - [A slow disk among peers](a-slow-disk.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
 - [Waits as they happen](waits-as-they-happen.md)
 - [Direct writes](direct-writes.md)
 - [Lanes](lanes.md)
+- [Warm lanes](warm-lanes.md): where a worker spends its CPU on long samples, the cipher, and checksums for reading back
+- [Long samples on a cold disk](cold-long-samples.md): why an epoch had got slower, and reading past the cache
 - [Reading ahead for peers, and padded writes](reading-ahead-for-peers-and-padded-writes.md)
 - [The bookkeeping of short samples](the-bookkeeping-of-short-samples.md)
 - [Tiles](tiles.md)

@@ -21,19 +21,25 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     data,
-    disk::{Disk, File, Stretch},
+    disk::{DEVICE_BLOCK_BYTES, Disk, File, Stretch, whole_pages},
     error::Rejected,
     holdings::Round,
     original_size::OriginalSize,
     space::{Extents, total_len},
     store::Store,
+    tasks::ZEROS,
     verified::Verified,
     writeback,
 };
 
 /// Clones share the room, across threads too.
 #[derive(Clone, Debug, Default)]
-pub struct Landing(Arc<Mutex<Ground>>);
+pub struct Landing {
+    ground: Arc<Mutex<Ground>>,
+    /// Held during a write with padding, since the next sample begins where that padding does. The file's own lock would
+    /// admit only one write at a time anyway.
+    turn: Arc<Mutex<()>>,
+}
 
 #[derive(Debug, Default)]
 struct Ground {
@@ -103,13 +109,18 @@ impl Landing {
     /// Blocks. Writes those of the samples that are expected and have room. After a failure none has landed. The
     /// list has an entry for each sample, or is empty.
     pub fn write(&self, disk: &dyn Disk, samples: &[&Verified]) -> Vec<Option<Landed>> {
-        let mut ground = self.ground();
-        if ground.expected.is_empty() {
+        if self.ground().expected.is_empty() {
             return Vec::new();
         }
+        let pads = !disk.is_memory();
+        let turn = pads.then(|| self.turn.lock().unwrap_or_else(PoisonError::into_inner));
+        let mut ground = self.ground();
         let places = Vec::from_iter(samples.iter().map(|sample| ground.take(sample.label())));
+        let ends =
+            places.iter().flatten().filter_map(|(_, extents)| extents.last()).map(|(at, len)| at + len);
+        let padding = Vec::from_iter(ends.filter(|_| pads).filter_map(|end| ground.take_padding(end)));
         drop(ground);
-        let mut pieces = Vec::new();
+        let mut pieces = Vec::from_iter(padding.iter().map(|&(_, (at, len))| (at, &ZEROS[..len as usize])));
         for (sample, (_, extents)) in
             samples.iter().zip(&places).filter_map(|(it, at)| Some((it, at.as_ref()?)))
         {
@@ -117,10 +128,18 @@ impl Landing {
             pieces.extend(data::pieces(extents, 0, bytes.len()).map(|(at, range)| (at, &bytes[range])));
         }
         pieces.sort_unstable_by_key(|&(offset, _)| offset);
-        let stretches = Stretch::of_sorted(&pieces);
-        let is_written = disk.write_stretches(&stretches).is_ok();
+        let mut stretches = Stretch::of_sorted(&pieces);
+        let direct =
+            if disk.writes_directly() { split_off_whole_pages(&mut stretches, &padding) } else { Vec::new() };
+        let is_cached = disk.write_stretches(&stretches).is_ok();
+        padding.into_iter().for_each(|(departure, room)| self.ground().return_padding(departure, room));
+        // No other sample has a byte in these pages, so lanes wait for the device side by side.
+        drop(turn);
+        let is_written = is_cached && (direct.is_empty() || disk.write_stretches(&direct).is_ok());
         for stretch in stretches.iter().filter(|it| it.end() - it.offset >= writeback::LEAST_BYTES) {
-            disk.start_writeback(File::Data, stretch.offset..stretch.end());
+            // The next sample will change the last page.
+            let last_page = (stretch.end() - 1) / DEVICE_BLOCK_BYTES * DEVICE_BLOCK_BYTES;
+            disk.start_writeback(File::Data, stretch.offset..last_page);
         }
         let landed = |(sample, place): (&&Verified, Option<(u64, Extents)>)| {
             let (label, ticket) = (sample.label().clone(), place?.0);
@@ -138,8 +157,29 @@ impl Landing {
     }
 
     fn ground(&self) -> MutexGuard<'_, Ground> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.ground.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Leaves of the stretches what is not worth a direct write, and the pages that they share with other samples, or will.
+fn split_off_whole_pages<'a>(
+    stretches: &mut Vec<Stretch<'a>>,
+    padding: &[(Departure, (u64, u64))],
+) -> Vec<Stretch<'a>> {
+    let mut whole = Vec::new();
+    for stretch in mem::take(stretches) {
+        let padded_from = padding.iter().map(|&(_, room)| room).find(|(at, len)| at + len == stretch.end());
+        let Some(pages) =
+            whole_pages(&stretch.part(stretch.offset..padded_from.map_or(stretch.end(), |it| it.0)))
+        else {
+            stretches.push(stretch);
+            continue;
+        };
+        let edges = [stretch.offset..pages.start, pages.end..stretch.end()];
+        stretches.extend(edges.into_iter().filter(|it| !it.is_empty()).map(|edge| stretch.part(edge)));
+        whole.push(stretch.part(pages));
+    }
+    whole
 }
 
 impl Ground {
@@ -169,6 +209,26 @@ impl Ground {
         self.taken.insert(self.tickets, Taken { extents: extents.clone(), is_written: false });
         self.tickets += 1;
         Some((self.tickets - 1, extents))
+    }
+
+    /// The rest of the page in which a sample ends, if a stock goes on beyond that, so that the padding ends its stretch.
+    /// A write that left it out would
+    /// first read the page from the disk, with the file locked. It leaves the stock, so that it cannot be recalled meanwhile.
+    fn take_padding(&mut self, end: u64) -> Option<(Departure, (u64, u64))> {
+        let len = Some(end.next_multiple_of(DEVICE_BLOCK_BYTES) - end).filter(|&len| len > 0)?;
+        self.stocks.iter_mut().find_map(|(&departure, stock)| {
+            let (_, front_len) = stock.room.pop_front_if(|front| front.0 == end && front.1 > len)?;
+            stock.room.push_front((end + len, front_len - len));
+            stock.room_bytes -= len;
+            Some((departure, (end, len)))
+        })
+    }
+
+    fn return_padding(&mut self, departure: Departure, (offset, len): (u64, u64)) {
+        let Some(stock) = self.stocks.get_mut(&departure) else { return self.returned.push((offset, len)) };
+        let rest = stock.room.pop_front_if(|front| front.0 == offset + len);
+        stock.room.push_front((offset, len + rest.map_or(0, |it| it.1)));
+        stock.room_bytes += len;
     }
 }
 

@@ -11,6 +11,7 @@ use std::{
 
 use reshuffle_node::{LinkId, Outbox, Time, listener::Listener, machine::ms, pacer::Pacer};
 use reshuffle_plan::{JobSpec, SampleId};
+use reshuffle_store::tasks::LabelTask;
 use reshuffle_wire::{
     block::MAX_PAYLOAD_BYTES,
     message::{self, DecodeError, Malformed},
@@ -30,6 +31,9 @@ pub(super) const IDLE_CALLER_STAYS: Duration = ms(10_000);
 /// An owner is at its cap once its pacer has had no longer gap than the first for as long as the second.
 const LONGEST_GAP: Duration = ms(20);
 const AT_ITS_CAP_AFTER: Duration = ms(200);
+/// Only a caller on a fast link keeps so many requests open. One task answers them all, so that its thread need not wait for
+/// the loop in between. Other callers take turns by the request.
+const ANSWERED_TOGETHER_FROM: usize = 3;
 const IDLE_BUFFER_BYTES: usize = 24 << 20;
 
 pub struct PeerServer {
@@ -51,7 +55,7 @@ struct Caller {
     /// Absent if the caller refills its disk, and so is owed nothing.
     exchange: Option<ExchangeId>,
     is_welcomed: bool,
-    /// Samples, and their stripe. One is read at a time, so that the answers are in order.
+    /// Samples, and their stripe. One task reads for a caller at a time, so that the answers are in order.
     requests: VecDeque<(Vec<SampleId>, u32)>,
     /// What the pacer was charged for the read under way, if there is one.
     reading_bytes: Option<u64>,
@@ -169,7 +173,7 @@ impl PeerServer {
         if let Some(caller) = self.callers.get_mut(&served.caller) {
             self.pacer.correct(now, caller.reading_bytes.take().unwrap_or(0), served.message_bytes);
             caller.active_at = now;
-            if let Some([head, blocks]) = served.unsent {
+            for [head, blocks] in served.unsent {
                 out.send_parts(served.caller, head, [blocks]);
             }
             if now < self.pacer.free_at() + LONGEST_GAP && now >= self.pacer_busy_since + AT_ITS_CAP_AFTER {
@@ -237,27 +241,31 @@ impl PeerServer {
             if now < self.pacer.free_at() {
                 return Some(self.pacer.free_at());
             }
-            let (mut samples, stripe) = caller.requests.pop_front()?;
-            let bytes = keep_within_a_request(&mut samples, cache);
+            let is_fast =
+                caller.requests.len() >= ANSWERED_TOGETHER_FROM && self.pacer.bits_per_second.is_none();
+            let (count, mut bytes) = (if is_fast { caller.requests.len() } else { 1 }, 0);
+            let tasks = Vec::from_iter(caller.requests.drain(..count).map(|(samples, stripe)| {
+                let mut labels = cache.store().begin_labelling(&samples);
+                bytes += keep_within_a_request(&mut labels);
+                let (vouchers, buffers) = (vouchers.of(labels.samples()), self.buffers.clone());
+                ServeTask { caller: link, labels, vouchers, stripe, buffers }
+            }));
             (caller.reading_bytes, self.reads) = (Some(bytes), self.reads + 1);
             if now >= self.pacer.free_at() + LONGEST_GAP {
                 self.pacer_busy_since = now;
             }
             self.pacer.charge(now, bytes);
-            let (labels, buffers) = (cache.store().begin_labelling(&samples), self.buffers.clone());
-            let vouchers = vouchers.of(&samples);
-            pool.submit(Task::Serve(ServeTask { caller: link, labels, vouchers, stripe, buffers }));
+            pool.submit(Task::Serve(tasks));
         }
         None
     }
 }
 
 /// Drops the samples that go beyond what a caller may ask for at once. Returns the most that the rest weigh, without labels.
-fn keep_within_a_request(samples: &mut Vec<SampleId>, cache: &SampleCache) -> u64 {
-    cache.store().prefetch(&Vec::from_iter(samples.iter().map(|&sample| sample.into())));
+fn keep_within_a_request(labels: &mut LabelTask) -> u64 {
     let mut bytes = 0;
-    samples.retain(|&sample| {
-        let with_it = bytes + cache.store().size_of(sample).unwrap_or(0).min(MAX_PAYLOAD_BYTES);
+    labels.retain(|size| {
+        let with_it = bytes + size.min(MAX_PAYLOAD_BYTES);
         let fits = bytes == 0 || with_it <= MAX_REQUEST_BYTES;
         bytes = if fits { with_it } else { bytes };
         fits

@@ -20,6 +20,7 @@ use reshuffle_program::{
     logging,
     pinning::ManifestPlace,
     reached::Reached,
+    takedowns::Takedowns,
 };
 use reshuffle_vetting::vetter;
 
@@ -76,6 +77,9 @@ pub fn run(args: Args) -> Result<()> {
     args.job.check_view(&manifest)?;
     let spec = settings(&args, &manifest)?;
     flags::check_spec(&spec)?;
+    let takedowns =
+        args.corpus.manifest.as_ref().map(|it| Takedowns::read(it)?.drops(&manifest)).transpose()?;
+    let spec = spec.with_takedowns(&takedowns.unwrap_or_default(), 0);
     spec.check_mixes()?;
 
     // A drop leaves a hole and moves no other sample, so the order without drops has each where it would have been.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use reshuffle_plan::JobSpec;
+use reshuffle_plan::{JobSpec, Membership, grid::SampleSet};
 use reshuffle_wire::{
     control::RunId,
     record::{JobName, JobRecord, RecordLabel},
@@ -11,15 +11,23 @@ use reshuffle_wire::{
 
 use super::Council;
 
+/// Each member is sent the whole list of dropped samples, and a master's unsent messages are bounded.
+const DROPPED_BYTES_FOR_ALL: usize = 1 << 30;
+/// By default etcd takes requests of 1.5 MiB, and it gets the list in base 64.
+const DROPPED_BYTES_IN_ETCD: usize = 1_000_000;
+
 #[derive(Default)]
 pub struct KnownChanges {
     /// As they are kept beside `--manifest`, by the name under which they were looked up.
     kept: Vec<(Option<JobName>, JobSpec)>,
     records: Vec<(RecordLabel, JobSpec)>,
+    /// The digest of a manifest or view, and what each takedown drops from it.
+    takedowns: ([u8; 32], Vec<SampleSet>),
     /// The runs and [`RecordLabel::changes`] of all records that have been taken in.
     taken_in: BTreeSet<(RunId, u64)>,
     /// The job's settings with all of those changes, if they lack any.
     complete: Option<JobSpec>,
+    has_only_takedowns: bool,
     /// Why no job can have all of them, if that is so.
     excess: Option<String>,
     /// What that was worked out for: the run, name and changes of the latest record. Absent if it is out of date.
@@ -38,6 +46,31 @@ impl Council {
         self.changes.kept.push((name, spec));
         self.review_changes_again();
         Ok(())
+    }
+
+    /// Takes in the takedowns of the corpus with this digest. Looks may end out of order, so it forgets none.
+    pub fn take_takedowns(&mut self, corpus: [u8; 32], mut drops: Vec<SampleSet>) {
+        if self.changes.takedowns.0 != corpus {
+            self.changes.takedowns = (corpus, Vec::new());
+        }
+        let known = &mut self.changes.takedowns.1;
+        drops.drain(..known.iter().zip(&drops).take_while(|(known, found)| known == found).count());
+        drops.retain(|it| !known.contains(it));
+        if !drops.is_empty() {
+            known.extend(drops);
+            self.review_changes_again();
+        }
+    }
+
+    /// Whether the latest record is known to have a change that is no takedown.
+    pub fn has_more_than_takedowns(&self) -> bool {
+        self.changes.basis.as_ref().is_some_and(|it| it.2 == self.changes_mark())
+            && !self.changes.has_only_takedowns
+    }
+
+    fn takedowns_of(&self, spec: &JobSpec) -> &[SampleSet] {
+        let (corpus, drops) = &self.changes.takedowns;
+        if *corpus == spec.corpus { drops } else { &[] }
     }
 
     /// Takes in the changes of a record that a master has made.
@@ -94,12 +127,30 @@ impl Council {
         let basis = (self.run(), label.and_then(|it| it.name.clone()), label.map_or(0, |it| it.changes));
         if self.changes.basis.as_ref() != Some(&basis) {
             let own = self.latest().map(|it| &it.payload.spec).or(to_found);
+            let has_only_takedowns = own.is_some_and(|own| {
+                let down = SampleSet::union(self.takedowns_of(own));
+                own.additions().is_empty()
+                    && own.removals().iter().flat_map(|it| it.samples.iter()).all(|&id| down.has(id))
+            });
             self.changes.complete = own.and_then(|own| Some(self.completing(own)).filter(|all| all != own));
-            let error = self.complete_settings().and_then(|all| all.grid.as_ref()?.check(&all.sizes).err());
+            let members = self.latest().map_or(&self.config.members, |it| &it.payload.roster.members);
+            let error = self.complete_settings().and_then(|all| {
+                // No master was asked whether this job has room for a takedown.
+                let room =
+                    if self.takedowns_of(all).is_empty() { usize::MAX } else { self.room_for_drops(members) };
+                let grid = all.grid.as_ref()?;
+                grid.check(&all.sizes).and_then(|()| grid.check_dropped_bytes(room)).err()
+            });
             self.changes.excess = error
                 .map(|error| format!("the job cannot have all the changes that its copies have: {error}"));
-            self.changes.basis = Some(basis);
+            (self.changes.basis, self.changes.has_only_takedowns) = (Some(basis), has_only_takedowns);
         }
+    }
+
+    /// How many bytes the list of dropped samples may take.
+    pub fn room_for_drops(&self, members: &Membership) -> usize {
+        let for_each_member = DROPPED_BYTES_FOR_ALL / members.names().len();
+        for_each_member.min(if self.has_etcd() { DROPPED_BYTES_IN_ETCD } else { usize::MAX })
     }
 
     /// The job's settings with every change that is known, if they lack any.
@@ -123,7 +174,10 @@ impl Council {
             unite(all, more, label.is_committed && !ours.is_some_and(|ours| are_of_one_line(ours, label)))
         });
         let kept = self.kept_for(ours.and_then(|it| it.name.as_ref()), own);
-        kept.fold(all, |all, more| unite(all, more, true).adding_no_earlier_than(more))
+        let all = kept.fold(all, |all, more| unite(all, more, true).adding_no_earlier_than(more));
+        let release = self.latest().and_then(|it| it.payload.release.as_ref());
+        let from_epoch = release.map_or(own.epoch_offset(), |it| it.epoch.saturating_add(1));
+        all.with_takedowns(self.takedowns_of(own), from_epoch)
     }
 
     /// What the files have of a job whose record has this name. One that has none may be about to get this master's.

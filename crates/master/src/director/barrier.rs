@@ -70,6 +70,11 @@ impl Director {
         self.members().all(|(_, slot)| self.asks_for_the_goal(slot))
     }
 
+    /// The serial of the last release and the goal's portion, if every member asks for that.
+    pub fn asked_by_all(&self) -> Option<(u64, Portion)> {
+        self.all_still_ask().then(|| Some((self.state.serial(), self.state.coming()?)))?
+    }
+
     pub fn note_release_proposed(&mut self, now: Time) {
         let Some(((release, is_early), goal)) = self.release_asked_for().zip(self.goal()) else { return };
         let moved_bytes = self.members().filter_map(|(_, slot)| slot.progress(goal.id)?.ready);
@@ -211,6 +216,9 @@ impl Director {
             let segments = match goal {
                 Goal { by_files: Some(_), .. } => SegmentScheduler::by_files(self.spec().sizes.bytes()),
                 Goal { early_start: Some(_), .. } if !self.has_rounds() => self.scheduler_in_reading_order(),
+                Goal { stream, .. } if self.spec().schedule().is_some() && stream != Stream::Everything => {
+                    SegmentScheduler::new(self.spec().epoch_bytes())
+                }
                 Goal { stream: Stream::Step, .. } => SegmentScheduler::new(self.spec().sizes.bytes() / 4),
                 _ => SegmentScheduler::new(self.spec().sizes.bytes()),
             };

@@ -12,13 +12,14 @@ use std::{
     },
 };
 
+use reshuffle_direct::aio;
 use reshuffle_folder::{ClaimError, Folder, Parents, no_follow, overwrite};
 
 use super::{
-    aio,
     bad_sectors::BadSectors,
     btrfs,
-    direct::{self, DirectWriter},
+    cold_reads::ColdReads,
+    direct::{self, DirectWrites},
     hints, huge_pages,
     interface::{DEVICE_BLOCK_BYTES, Disk, File, Stretch, read_present},
     room, vectored,
@@ -44,8 +45,9 @@ pub struct FolderDisk {
     direct_data: Option<fs::File>,
     /// From this length of the data file on, its writes go past the page cache too.
     direct_from_bytes: u64,
-    /// Made when it is first wanted. Absent if the kernel or the file system has refused.
-    direct_writer: OnceLock<Mutex<Option<DirectWriter>>>,
+    /// Made when it is first wanted.
+    direct_writes: OnceLock<Option<DirectWrites>>,
+    cold_reads: ColdReads,
     locked_dir: Folder,
     /// Held while the header is replaced, since that changes names in the folder.
     replacing_header: Mutex<()>,
@@ -107,7 +109,7 @@ impl FolderDisk {
         hints::forbid_copy_on_write(&fs::File::open(&dir).map_err(unusable)?);
         let open = |name| OpenFile::open(&dir.join(name)).map_err(unusable);
         let files = [open(DATA)?, open(INDEX)?];
-        let direct_data = hints::open_direct(&dir.join(DATA)).map_err(unusable)?;
+        let direct_data = reshuffle_direct::open(&dir.join(DATA), true).map_err(unusable)?;
         let (replacing_header, names_are_durable, bad_sectors) = Default::default();
         Ok(Self {
             is_on_tmpfs: huge_pages::is_on_tmpfs(&files[File::Data as usize].handle),
@@ -116,7 +118,8 @@ impl FolderDisk {
             files,
             direct_data,
             direct_from_bytes: u64::MAX,
-            direct_writer: OnceLock::new(),
+            direct_writes: OnceLock::new(),
+            cold_reads: ColdReads::default(),
             locked_dir,
             replacing_header,
             parents,
@@ -135,13 +138,15 @@ impl FolderDisk {
         let is_wanted =
             |_: &_| stretches.iter().any(|it| direct::whole_pages(it).is_some()) && self.writes_directly();
         let Some(file) = self.direct_data.as_ref().filter(is_wanted) else { return false };
-        let writer =
-            self.direct_writer.get_or_init(|| Mutex::new(file.try_clone().ok().and_then(DirectWriter::new)));
-        let mut slot = writer.lock().unwrap_or_else(PoisonError::into_inner);
-        let Some(writer) = slot.as_mut() else { return false };
-        let outcome = self.files[File::Data as usize].change(|_| writer.write(stretches));
-        slot.take_if(|_| outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput));
-        outcome.is_ok()
+        let writes = self.direct_writes.get_or_init(|| {
+            // The kernel's read-ahead caches in large folios. One that had a page of a direct write, and was changed during
+            // that write by another thread's cached one, could not be dropped.
+            hints::read_no_further(self.handle(File::Data));
+            file.try_clone().ok().map(DirectWrites::new)
+        });
+        writes
+            .as_ref()
+            .is_some_and(|it| self.files[File::Data as usize].change(|_| it.write(stretches)).is_ok())
     }
 
     fn write_cached(&self, Stretch { offset, pieces }: &Stretch) -> io::Result<()> {
@@ -211,6 +216,21 @@ impl Disk for FolderDisk {
 
     fn read_at(&self, file: File, offset: u64, into: &mut [u8]) -> io::Result<()> {
         self.handle(file).read_exact_at(into, offset)
+    }
+
+    fn read_once(&self, pieces: Vec<(u64, &mut [u8])>) -> io::Result<()> {
+        let (data, mut cached) = (self.handle(File::Data), pieces);
+        if !self.is_on_tmpfs {
+            let mut cold = ColdReads::take_uncached(data, &mut cached);
+            if !self.direct_data.as_ref().is_some_and(|direct| self.cold_reads.read(direct, &mut cold)) {
+                self.read_ahead(
+                    File::Data,
+                    &mut cold.iter().map(|(offset, into)| (*offset, into.len() as u64)),
+                );
+                cached.append(&mut cold);
+            }
+        }
+        cached.into_iter().try_for_each(|(offset, into)| data.read_exact_at(into, offset))
     }
 
     fn read_from_device(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {

@@ -12,6 +12,7 @@ use reshuffle_wire::local::LeaseNote;
 
 use super::{
     decode::{DecodeTask, Decoded},
+    foresight::{ForeseeTask, Foreseen},
     holders::HoldersTask,
     list::{ListTask, Listed},
     plan::{PlanOutcome, PlanTask, Planner},
@@ -55,6 +56,7 @@ pub enum Task {
     Turn(Box<TurnTask>),
     Plan(Box<PlanTask>),
     Recall(Box<PlanTask>),
+    Foresee(Box<ForeseeTask>),
     FindHolders(Box<HoldersTask>),
     Decode(DecodeTask),
     Write(WriteTask),
@@ -63,7 +65,8 @@ pub enum Task {
     Shrink(ShrinkTask),
     Check(Priority, CheckTask),
     List(ListTask),
-    Serve(ServeTask),
+    /// One or more requests of one caller.
+    Serve(Vec<ServeTask>),
     SaveRecord(Header),
     WriteLease(WriteLease, LeaseNote),
 }
@@ -74,6 +77,7 @@ pub enum Done {
     Turn(Box<TurnTask>),
     Plan(Box<PlanOutcome>),
     Recall(Box<Planner>),
+    Foresee(Box<Foreseen>),
     FindHolders(Box<HoldersTask>),
     Cache(CacheDone),
     List(Listed),
@@ -103,17 +107,15 @@ pub enum Priority {
 }
 
 impl Task {
-    pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 7;
+    pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 8;
 
     /// As [`Self::run`], for a thread that can `send` a message on a link. That spares the loop an answer to a peer.
-    pub fn run_and_send(self, disk: &dyn Disk, send: impl FnOnce(LinkId, [Bytes; 2])) -> Done {
-        let mut done = self.run(disk);
-        if let Done::Serve(served) = &mut done
-            && let Some(message) = served.unsent.take()
-        {
-            send(served.caller, message);
-        }
-        done
+    pub fn run_and_send(self, disk: &dyn Disk, send: impl Fn(LinkId, [Bytes; 2])) -> Done {
+        let Self::Serve(tasks) = self else { return self.run(disk) };
+        Done::Serve(ServeTask::run_all(tasks, disk, |link, message| {
+            send(link, message);
+            None
+        }))
     }
 
     /// Blocks.
@@ -123,6 +125,7 @@ impl Task {
             Self::Turn(task) => Done::Turn(task.run()),
             Self::Plan(task) => Done::Plan(Box::new(task.run())),
             Self::Recall(task) => Done::Recall(Box::new(task.recall())),
+            Self::Foresee(task) => Done::Foresee(Box::new(task.run())),
             Self::FindHolders(task) => Done::FindHolders(task.run()),
             Self::Decode(task) => Done::Cache(CacheDone::Decode(task.run(disk))),
             Self::Write(task) => Done::Cache(CacheDone::Write(task.run(disk))),
@@ -131,7 +134,7 @@ impl Task {
             Self::Shrink(task) => Done::Cache(CacheDone::Shrink(task.run(disk))),
             Self::Check(priority, task) => Done::Cache(CacheDone::Check(priority, task.run(disk))),
             Self::List(task) => Done::List(task.run(disk)),
-            Self::Serve(task) => Done::Serve(task.run(disk)),
+            Self::Serve(tasks) => Done::Serve(ServeTask::run_all(tasks, disk, |_, message| Some(message))),
             Self::SaveRecord(header) => Done::SaveRecord(header.write(disk)),
             Self::WriteLease(write, lease) => Done::WriteLease(write(lease.clone()).then_some(lease)),
         }
