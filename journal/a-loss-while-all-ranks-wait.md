@@ -69,8 +69,8 @@ This relies on the layout of torchrun's state, which is not public. If anything 
 Only an elastic dataset asks, and only if `MIN` machines are left: any other would fail in the smaller group, where it could have waited for a replacement.
 A silence counts from torchrun's `read_timeout`, 60 s. That is no guess, since a torchrun that is cut off for so long [gives up](a-torchrun-that-was-away.md). Only a machine that is frozen whole could have come back.
 
-With `make churn ARGS='--in-the-fill --max-restarts 0 --pass-epochs 8 ...'`, one run each, the new group came 47.7 s after a `kill`, and 97.4 s after a `power_loss` under a group's timeout of 30 minutes.
-The rest of the fill took 10.3 s in both. The 600 s that each cost before were not measured again.
+With `make churn ARGS='--in-the-fill --max-restarts 0 --pass-epochs 8 ...'`, four runs each, the new group came 47 to 50 s after a `kill`, and 97 to 100 s after a `power_loss` under a group's timeout of 30 minutes.
+The rest of the fill took 10 to 11 s. The 600 s that each cost before were not measured again.
 
 ### What is PyTorch's own timeout
 

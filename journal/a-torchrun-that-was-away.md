@@ -32,12 +32,22 @@ To restart only once the masters say that the others have gone on was the first 
 
 | faults | before | after |
 |---|---|---|
-| `cut:75` | The rendezvous was closed, and the launch ended. | A group of all four 9.6 s after the cut had healed, and a batch 0.1 s later. |
+| `cut:75` | The rendezvous was closed, and the launch ended. | A group of all four 9.6 s after the cut had healed, and a batch 0.1 s later. Three more runs, on cores that were far busier, took 15 to 20 s. |
 | `cut:56` | Not run. | The same, after 12.6 s and 0.1 s. |
 | `cut:40` | Not run. | No restart. |
 | `displace:8`, twice, with `--max-restarts 0` | The first machine woke, its ranks failed, and its agent closed the rendezvous. The next replacement could not join, and the job stood for `--evict-after`. | Groups after 23 and 19 s, and a batch 0.1 s later. |
 
 With restarts left, three displaced machines did no lasting harm before either, though one group took 41 s and not 21. So it was the agent's *end*, and not its joining, that ended launches.
+
+Twenty minutes of random churn followed, with five machines and three masters (`--seed 3`): 29 faults, joinings and relaunches in 34 epochs. Each sample was committed once an epoch, and no launch ended but with its head.
+Over 22 resumes the stall, from the new group until the next epoch, had a median of 0.9 s and was at most 2.0 s. Four of them were replacements under the lost name, and stalled for 1.1 s at most: [the master's waits for a name](refill-from-peers.md) pass while torchrun waits.
+
+Two cases had never been tried under real torchrun:
+
+- **A spare that had waited for an hour** brought a new group 20.7 s after a death, and a batch 0.14 s later, with 0.2 s of later stalls. That is one run, of an optimised build from before these changes.
+- **Two of eight machines were replaced** at 70%, 10% and 37% of an epoch of 20 s, on a link whose pass took three epochs. After torch's restart, trainers lost 2.7, 3.8 and 3.8 s, or 0.14 to 0.19 of an epoch. That includes all that busy cores added to each step.
+
+Two of six runs with a new spare had their group after 44 s, and the others after 21 to 25. Those two ran while the cores were busiest, and were not traced.
 
 ## What is left
 
