@@ -4,7 +4,35 @@
 
 With no manifest, epoch 0 should end within 1.5 times WebDataset's time. In 0.4.0 it took over four times as long. `benchmarks/cold_start` measures it, with uneven shards and 4.9 slices of disk a machine.
 
-## The latest runs
+## Where the time goes
+
+Three runs in turn at `c9444fa8`. The machine's host was busy: its cores waited 323, 184 and 53 s in runs of about 145 s, so the first run is the worst. Cells are the medians, in seconds from the launch, of the last machine.
+
+| | machines | the store's first and last byte | its ports' least time | command starts | PyTorch is imported | ranks have met | epoch 0 ends, each run | WebDataset's |
+|---|---|---|---|---|---|---|---|---|
+| no manifest | 4 | 0.4, 4.5 | 4.0 | 5.1 | 8.0 | 8.7 | 10.6, 9.0, 9.3 | 7.9, 8.4, 8.2 |
+| | 8 | 0.4, 2.5 | 2.0 | 3.2 | 6.3 | 6.9 | 7.7, 7.4, 7.2 | 6.2, 6.8, 6.9 |
+| | 16 | 0.6, 2.0 | 1.0 | 3.1 | 6.9 | 7.7 | 15.7, 8.5, 7.2 | 7.7, 6.0, 4.9 |
+| a manifest | 4 | 0.6, 7.6 | 7.0, with the sending | 0.7 | 3.2 | 3.8 | 8.3, 8.3, 8.8 | |
+| | 8 | 0.7, 2.8 | 2.0 | 0.8 | 3.6 | 4.7 | 5.0, 5.3, 5.1 | |
+| | 16 | 0.8, 2.1 | 1.0 | 0.8 | 4.4 | 4.5 | 5.9, 4.9, 4.9 | |
+| and an early start | 4 | 0.7, 8.5 | 7.0 | 0.7 | 3.3 | 3.7 | 8.7, 9.2, 8.9 | |
+
+**With 1 GB, 16 machines are still no faster than 8, unless there is a manifest, and then barely.** The store is read at nearly the ports' rate, and from 8 machines on the shuffle is over before the trainers ask. What remains does not shrink:
+
+- Sixteen imports of PyTorch share 32 cores with the transfer, and take 3.4 to 3.8 s in the two better runs, against 3.0 s for eight. Separate machines would not pay that.
+- From the store's last byte to the command's start takes 0.6 s with 4 machines, 0.7 s with 8, and 0.8 to 1.1 s with 16. That is for gathering the manifest, starting the nodes and the launch's ballot, which we did not time apart.
+- With no manifest the import begins only after indexing. To start the command sooner would gain the import, up to 3 s. **It was not tried:** a command may write checkpoints, so it must wait until the launch has ruled out earlier ones, which needs the job's id.
+
+With 4 GB, one run each at `eb9fed07`, epoch 0 ended after 20.3 s on 8 machines and 15.0 s on 16. The store was read in 11.3 and 6.9 s, where the ports allow 8.0 and about 4.0. We have not found the cause of that gap.
+
+**An early start** lengthens the pass by 7% in the median, and by 5, 10 and 1% in the pairs. Its first batch came after 5.1, 5.4 and 5.3 s, which is 1.25 times WebDataset's. In one run at `eb9fed07`, LitData's came after 8.0 s and Streaming's after 11.7 s.
+Under `relay`, one run each ended after 35.3 s with an early start and 35.6 s without.
+
+**One large file does not come as fast as many small ones.** In one run each at `eb9fed07`, a single tar of 1 GB took 11.0 s with a manifest, against 8.1 s for 64 shards, since it is not [copied while trainers start](the-store-in-a-whole-life.md).
+With no manifest it took 25.1 s and two passes, since one port indexes it and no disk holds it. Nothing was tried for that.
+
+## The runs before senders copied ahead
 
 These had default settings, and ran in turn with WebDataset at `ad71a188`, on a quiet machine of 32 cores. Cells are seconds, and ratios are those of the medians.
 
@@ -55,5 +83,5 @@ So indexing, hashing and sharing are within 0.9 s of the ports, and we did not p
 
 ## What was not built
 
-- **Sending epoch 0 before trainers ask, where senders have no copies.** It would hide the import there too. But the master cannot know that they will ask for epoch 0. A job that resumes on new machines asks for another, and would pay up to a pass more on the link, and with a manifest at the store. That breaks the promise of 1.05 passes, so it needs the user's word, such as a flag of `run`.
+- **Sending epoch 0 before trainers ask, where senders have no copies.** [Mirrors have since taken its place](the-store-in-a-whole-life.md#copying-while-trainers-start). It would hide the import too. But the master cannot know that they will ask for epoch 0. A job that resumes on new machines asks for another, and would pay up to a pass more on the link, and with a manifest at the store. That breaks the promise of 1.05 passes, so it needs the user's word, such as a flag of `run`.
 - **Dividing one file among senders.** A corpus of one shard has one holder, and so one port, while it is indexed.

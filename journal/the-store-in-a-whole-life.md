@@ -26,21 +26,38 @@ Mirrors have a price in time. The first short epoch of a mix waits for every sha
 
 With a manifest, ports stood idle while trainers imported PyTorch, and epoch 0 ended later than with no manifest. [We had ruled out](the-cold-start.md) sending epoch 0 unasked, since a wrong guess reads the store again.
 But a mirror serves any epoch. So while a launched job has empty disks and no goal, the master has senders download their shares. When a goal comes they finish the files that they have begun, and read the rest in ranges.
-So the disks take only what comes during the import, and not the whole corpus.
+So the disks take only what comes during the import, and not the whole corpus. With an early start on four machines, epoch 0 ended after 8.5 s in the first run with this change alone, against 11.7 s.
 
 - A file of over one and a half shares is left out, since its mirror would come through one port. The first limit was half a share. With 16 machines that left out the largest shards, and epoch 0 took 6.8 s.
-- Two files are downloaded at a time. With eight, an early start's first batch came after 6.5 s instead of 4.7.
+- At first an early start's first batch came after 6.5 s instead of 4.7. Two changes together brought that to 5.3 s, and were not timed apart: two files are downloaded at a time and not eight, and the stream's ranges leave the ports to the first reads for half a second.
+  The rest is a real price. Full ports queue for 20 ms in the benchmark, so the trainers' own rendezvous takes 0.4 to 1.4 s, against 0.0 to 0.5 s on idle ports.
+- A sender used to learn its worker's budget from the worker's record. Mirrors may now begin before that is saved, so `run` tells it. This was found by reading.
 - The epoch 0 that then begins unasked costs a resume at another epoch nothing at the store, as the row for a later epoch shows. It uses the link only while nobody else wants it.
 
 ## The table
 
-Each life was run under `peers` and `relay`, with a manifest and without.
+One run each at `c9444fa8`, with 56 cases. *Once* is 1.00 passes and 0.09 to 0.19 requests a MB. The other formats are token files, MDS and Parquet. Empty cells were not run.
+
+| life | tars, `peers` and `relay`, a manifest | the same, none | tars, `multicast`, a manifest | other formats | `peers`, no room for mirrors |
+|---|---|---|---|---|---|
+| plain epochs | once | once | once | once, under `relay`, and `jsonl.zst` too | once |
+| an early start | `peers` 1.01, 1.3; `relay` 1.08, 9.3 | once | 1.08, 9.2 | | |
+| `--readers` | once | once | | | |
+| `--rounds 4` | once | once | | | |
+| new disks, from epoch 7 | once | once | | | once |
+| new disks, from the middle of an epoch | once | once | once | once, under `peers` | **missed** |
+| a mix of eight epochs a pass | once | once | | once, under `peers` | **missed** |
+| a relaunch with the ranks reversed | once | once | | | |
+| a view of every other sample | once | needs one | | | once |
+| half of the corpus is added | once | needs one | once | tokens and Parquet once, under `peers` | **missed** |
+
+The aim lets an early start add what trainers read during the pass. `tests/test_store_passes.py` has plain epochs of every format under `peers`.
 
 ## What is left
 
 - **No room for mirrors.** Under `peers` with a manifest, the aim should hold without any. It does for whole epochs and views. The rest of an epoch, an addition and a mix read each sample once, but with a request each.
-  Ranges would bring samples that no worker wants yet. For a rest and an addition, workers would have to take a whole epoch in file order beside what they read, which changes their plans. That was not built. For a mix no way can exist: an epoch's samples are scattered, and nothing has room for the others.
-- **A machine that is replaced, under `peers`.** Its samples are fetched singly where no mirror has them: 1.05 passes and 5.5 requests a MB with a manifest, and 1.01 and 1.9 without. To mirror its share again takes 1.25 passes and 0.24 requests, as `relay` does.
+  Ranges would bring samples that no worker wants yet. For a rest and an addition, workers would have to take a whole epoch in file order beside what they read, which changes their plans. That was not built. For a mix we know no way: an epoch's samples are scattered, and nothing has room for the others.
+- **A machine that is replaced, under `peers`.** Its samples are fetched singly where no mirror has them: 1.05 passes and 5.5 requests a MB with a manifest, and 1.01 and 1.9 without. These are single runs of a case that the test no longer has. To mirror its share again takes 1.25 passes and 0.24 requests, as `relay` does.
   We kept the fetches, since trainers wait for them, and at 240 machines a share is 15 slices.
 - **An added source is read by `corpus add` too,** as a corpus is by `index`.
 - **A job that began with one sender keeps one.** That costs time, and no reads.

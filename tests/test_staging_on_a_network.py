@@ -53,7 +53,7 @@ def test_a_machine_that_was_killed_while_it_indexed_keeps_no_copy_that_a_drop_wo
 
     is_killed, rows.store.answer = threading.Event(), hold_one_file
     options = {host: {"prefix": WITH_NO_LOCKS * (host == "c" and case == "no locks")} for host in HOSTS}
-    machines = [start(rows, host, share / host, **options[host]) for host in HOSTS]
+    machines = [start(rows, host, share / host, "--senders", 4, **options[host]) for host in HOSTS]
     wait_until(lambda: len(copies(share / "c")) >= 2, "some of its files are staged")
     for at in 2, 3, 1, 0:
         machines[at].cut_power()
@@ -71,14 +71,14 @@ def test_a_machine_that_was_killed_while_it_indexed_keeps_no_copy_that_a_drop_wo
 def test_a_sender_that_withdraws_leaves_the_copies_in_a_folder_that_others_use(rows, share):
     def fail_once_the_rest_are_staged(request):
         if is_for_a_share_of_c(request):
-            wait_until(lambda: before or len(copies(share)) == len(MEGABYTES) - 1, "the rest are staged")
+            wait_until(lambda: before or len(copies(share)) >= len(MEGABYTES) - 1, "the rest are staged")
             before.update(copies(share))
             return 403, b"", {}
         return None
 
     before, rows.store.answer = set(), fail_once_the_rest_are_staged
     machines = [start(rows, host, share, prefix=WITH_NO_LOCKS) for host in HOSTS]
+    wait_until(lambda: before, "its file fails")
     left = "which others use too"
     wait_until(lambda: left in machines[2].log.read_text() or before - copies(share), "it has withdrawn")
-    assert before
     assert before <= copies(share)

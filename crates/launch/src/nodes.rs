@@ -82,7 +82,7 @@ impl Launch {
             name: format!("s{number}"),
             corpus,
             answer_at,
-            beside_worker: Some(serde_json::to_string(&self.local_worker()?)?),
+            beside_worker: Some(serde_json::to_string(&self.local_worker_in(start)?)?),
             interface,
             node,
             ..Default::default()

@@ -47,6 +47,8 @@ const PAUSE_A_LOOK: u32 = 20;
 pub struct LocalWorker {
     dir: PathBuf,
     pub limits: WorkerLimits,
+    /// What it may need until it has saved the job's record.
+    first_need_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,7 +154,8 @@ impl LocalWorker {
 
     /// Has this process's mirrors leave the worker its room, and take the rest.
     pub fn leave_room(self) -> Arc<WorkerNeed> {
-        let need = Arc::new(WorkerNeed { worker: self, bytes: Mutex::new((0, Instant::now())) });
+        let bytes = Mutex::new((self.first_need_bytes, Instant::now()));
+        let need = Arc::new(WorkerNeed { worker: self, bytes });
         let asked = need.clone();
         mirror_beside(move |disk| asked.room_on(disk));
         need
@@ -183,7 +186,17 @@ impl WorkerNeed {
 impl Launch {
     pub(super) fn local_worker(&self) -> Result<LocalWorker> {
         let dir = std::path::absolute(self.folder.node_dir(Role::Worker))?;
-        Ok(LocalWorker { dir, limits: self.worker_limits() })
+        Ok(LocalWorker { dir, limits: self.worker_limits(), first_need_bytes: 0 })
+    }
+
+    /// For the sender, which may begin its mirrors before the worker has saved anything.
+    pub(super) fn local_worker_in(&self, start: &Start) -> Result<LocalWorker> {
+        let (worker, job) = (self.local_worker()?, self.args.job.resuming(Some(start.job.scheme)));
+        let need_by = |manifest| worker.most_bytes(&job.spec(&manifest), start.members.count());
+        Ok(LocalWorker {
+            first_need_bytes: Manifest::open(&self.folder.manifest()).map_or(0, need_by),
+            ..worker
+        })
     }
 
     pub(super) fn worker_limits(&self) -> WorkerLimits {
