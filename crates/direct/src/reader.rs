@@ -4,7 +4,7 @@ use std::{fs::File, io, mem::MaybeUninit, ops::Range, os::unix::fs::FileExt};
 
 use crate::{BLOCK_BYTES, HugePages, aio::Context};
 
-const SLOTS: usize = 32;
+const SLOTS: usize = 64;
 /// Two such requests fit in the memory, wherever in a block they begin.
 const MOST_REQUEST_BYTES: usize = (1 << 20) - BLOCK_BYTES as usize;
 
@@ -94,12 +94,12 @@ impl Reader {
                 request.finish(read, memory)
             });
         };
-        let mut begun = 0;
-        let mut outcome = requests.iter().try_for_each(|request| {
-            // SAFETY: the blocks are not touched again until the request has ended, which is awaited below.
-            unsafe { context.begin_read(begun, file, &mut memory[request.blocks.clone()], request.offset) }
-                .map(|()| begun += 1)
-        });
+        // SAFETY: a request's blocks are not touched again until it has ended, which is awaited below.
+        let begun = unsafe {
+            context.begin_reads(file, memory, requests.iter().map(|it| (it.offset, it.blocks.clone())))
+        };
+        let mut outcome =
+            if begun == requests.len() { Ok(()) } else { Err(io::Error::other("a read was refused")) };
         for _ in 0..begun {
             let (slot, read) = context.wait();
             outcome = outcome.and(requests[slot].finish(read, memory));
@@ -129,7 +129,7 @@ mod tests {
         );
         std::fs::write(&file, &bytes).unwrap();
         let direct = crate::open(file.path(), false).unwrap().unwrap_or_else(|| file.reopen().unwrap());
-        let many = (0..2 * SLOTS).map(|number| (number * 50_001, 700));
+        let many = (0..2 * SLOTS).map(|number| (number * 40_001, 700));
         let shapes = Vec::from_iter(
             [(4095, 5_000_000), (0, 4096), (5_900_000, 100_001), (9, 0)].into_iter().chain(many),
         );

@@ -27,8 +27,12 @@ use crate::{
 
 /// Each takes a few lookups that miss the processor's cache, so these are some milliseconds.
 pub const POSITIONS_A_TURN: usize = 32_768;
+/// While the slice arrives, each step of a handshake or a request waits for a turn to end.
+const AHEAD_A_TURN: usize = 4096;
+/// So few of the store's rows are quicker looked up than found by a pass over all.
+const FEW_ROWS_DIVISOR: usize = 6;
 /// Most are of other slices, and cost one lookup.
-const DEPARTURES_A_TURN: usize = 131_072;
+const DEPARTURES_A_TURN: usize = 16_384;
 /// Fewer are not worth a task.
 const LEAST_ARRIVALS: usize = 4096;
 /// Trainers read in order, so these are listed together with one that is asked for.
@@ -186,7 +190,13 @@ impl Listing {
 
     /// Has every sample entered that is written, so that the [sweep](Self::sweep) after a sync need not read it.
     pub fn sweep_ahead(&mut self, cache: &SampleCache) {
-        (self.rows, self.sweeps_ahead) = (0..cache.store().held_samples() as usize, true);
+        let rows = cache.store().held_samples() as usize;
+        if cache.plan().slice_progress().0 as usize > rows / FEW_ROWS_DIVISOR {
+            self.rows = 0..rows;
+        } else {
+            self.arrivals.extend(cache.plan().held_of_slice());
+        }
+        self.sweeps_ahead = true;
     }
 
     /// Likewise, for samples that have been written since.
@@ -266,7 +276,8 @@ impl Listing {
             return Some(self.positions_of(&arrivals, None));
         }
         if !self.rows.is_empty() {
-            let (first_row, rows) = (self.rows.start, self.rows.by_ref().take(POSITIONS_A_TURN));
+            let most_rows = if self.sweeps_ahead { AHEAD_A_TURN } else { POSITIONS_A_TURN };
+            let (first_row, rows) = (self.rows.start, self.rows.by_ref().take(most_rows));
             let held = Vec::from_iter(rows.filter_map(|row| cache.store().sample_in_row(row)));
             return Some(self.positions_of(&held, Some(first_row)));
         }
@@ -487,10 +498,45 @@ pub fn is_servable(sample: SampleId, cache: &SampleCache) -> bool {
 mod tests {
     use super::*;
     use crate::{
-        cache::tests::{Rig, disk_with, sample},
+        cache::tests::{Rig, disk_with, sample, slice_of},
         tasks::Done,
         trainers::lookup::{Lookup, LookupPhase},
     };
+
+    #[test]
+    fn a_sample_that_leaves_while_its_write_is_listed_never_becomes_readable() {
+        for leaves in [false, true] {
+            let (rig, slice) = (&mut Rig::wanting(slice_of(4), 4, 10), Arc::from_iter((0..4).map(SampleId)));
+            rig.deliver(0, 0);
+            rig.cache.pipeline.take_arrivals();
+            let positions = Positions::in_slice(&slice).into();
+            let listing = &mut Listing::new(slice, positions, |len| Ok(List::private(len)), &mut rig.cache);
+            (1..4).for_each(|id| rig.deliver(id, 0));
+            listing.enter_ahead(rig.cache.pipeline.take_arrivals());
+            for turn in 0..5 {
+                let mut tasks: Vec<Task> = Vec::new();
+                listing.begin_reads(&rig.cache, &mut tasks);
+                if turn == 0 {
+                    assert!(
+                        matches!(&tasks[..], [Task::List(it)] if matches!(it.source, ListSource::Writes { .. }))
+                    );
+                    rig.cache.policy.store.remove_all(&Vec::from_iter(leaves.then_some(2.into())));
+                    listing.follow_the_store(&rig.cache);
+                    listing.sweep();
+                }
+                for task in tasks {
+                    let Done::List(listed) = task.run(&rig.disk) else {
+                        panic!("a listing has no other tasks")
+                    };
+                    listing.finish_read(listed, &mut rig.cache);
+                }
+            }
+            for at in 0..4 {
+                let place = listing.list.with_entry(at, |it| it.is_readable.then_some(it.extents)).flatten();
+                assert_eq!(place, rig.cache.store().extents_of(at as u64), "position {at}");
+            }
+        }
+    }
 
     #[test]
     fn a_full_list_is_handed_over_only_with_every_place() {
