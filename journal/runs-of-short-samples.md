@@ -70,3 +70,5 @@ With 500,000 samples of 200 B, its first batch had come 0.6 to 2.4 s after its s
 - To order the fetches, each new list made a hash table of the whole slice. It now asks the slice's own table, for the missing samples only.
 
 The slice itself was late because with readers an owner takes 0.8 µs to work out, and tiles need one to three for each sample. That now runs on several threads.
+
+## Against 0.4.0
