@@ -36,3 +36,14 @@ A lane now writes the pages that it shares with its neighbours through the cache
 
 An edge meets another lane's direct write only in a large folio that holds both, and only the kernel's read-ahead makes such a one. So the worker turns that off with its first direct write, and trainers have it off.
 If another program's read makes one at just that moment, the kernel cannot drop it and fails the next sync, which costs the unsynced samples and no wrong answer. That case was reasoned, and not provoked.
+
+**Under real memory pressure they gain 8%.** Other processes held all but 2.2 GB of a quiet machine's memory, and eight workers had 14 GB of budget on its one disk:
+`cold_epoch.py --sizes 1000000 --workers 8 --slice-mb 600 --cache 0 --untimed-epochs 2 -- --direct-writes-from BYTES`, at `e7ec0ff2`, twice each in turn.
+
+| | the epoch, MB/s | CPU, s/GB | the device's bytes read for each byte trained |
+|---|---|---|---|
+| through the cache | 418, 422 | 4.1, 4.1 | 3.05, 3.02 |
+| direct | 448, 460 | 4.0, 3.9 | 3.11, 3.10 |
+
+So the threshold stays. The third byte is the read-back, since these epochs outlast the trust in a hash. What lanes add to the write task's direct writes was not timed apart: the one run that was to do so failed in its script.
+This kernel's ext4 has large folios, which make cached writes cheap. An older kernel, and a drive for each worker, were not tried.

@@ -7,7 +7,7 @@ All figures are from `reshuffle-roofline --rows worker_between_peers --sizes 1MB
 
 ## Where the CPU goes
 
-`perf record -g` of the worker in steady epochs, in percent. The first column has the trials below switched on. The second has what was kept of them and the new cipher, but no checksums.
+`perf record -g` of the worker in steady epochs, in percent. The first column has most of the trials below switched on. The second has what was kept of them and the new cipher, but no checksums.
 
 | for each byte that arrives | before | then |
 |---|---|---|
@@ -22,7 +22,7 @@ All figures are from `reshuffle-roofline --rows worker_between_peers --sizes 1MB
 | the event loop | 8.0 | 7.1 |
 | page faults | under 0.6 | under 0.6 |
 
-The bare loop makes the same copies and passes. The worker's cores are also idle for a sixth of the time. A timeline shows that around each release: the last connections end unevenly, and the barrier, the plan and eight handshakes follow one another. These epochs last 0.2 s.
+The bare loop makes the same copies and passes. The worker's cores are also idle for a sixth of the time. A timeline shows that around each release: the last connections end unevenly, and the barrier, the plan and eight handshakes follow one another. These epochs last about 0.2 s.
 
 ## Each change by itself
 
@@ -70,3 +70,34 @@ So a sample from 32 KiB now gets an XXH3 of 128 bits just after it has passed, w
 - Where nothing is read back, the checksum is wasted. That case was not timed by itself.
 
 The bare loops make the same checksums.
+
+Checksums were not timed in turn with the code before them. The rate rose from about 10.8 to 12.9 Gbit/s between two machines of the same kind, and the CPU fell from 2.55 to 2.06.
+
+## Against 0.4.0
+
+These ran at `e7ec0ff2` and with 0.4.0 in turn, with `--seconds 2`. Ratios are those of the medians.
+
+| | 0.4.0 | now | ratio | aim | the bare loop | share, aim 0.85 | memory, MB |
+|---|---|---|---|---|---|---|---|
+| 1 MB, 4 cores | 8.7 (3.12), 9.7 (2.84), 9.7 (2.87) | 12.8 (2.06), 12.9 (2.06), 13.0 (2.11) | **1.33** | 1.5 | 18.3, 19.3, 18.8 | 0.69 | 114 to 104 |
+| 110 KB, 4 cores | 8.6 (3.15), 8.8 (3.04), 9.3 (2.94) | 11.9 (2.22), 12.3 (2.15), 11.7 (2.26) | **1.35** | 1.5 | 19.3, 20.3, 18.7 | 0.62 | 160 to 124 |
+| 1 MB, 14 cores | 13.8 (3.92), 13.8 (3.74), 14.0 (3.81) | 17.8 (2.53), 17.7 (2.53), 16.1 (2.62) | 1.28 | 100 Gbit/s | 34.0, 33.5, 33.4 | 0.53 | 116 to 97 |
+| coded, 1 MB, 16 cores | 17.7 (2.67), 17.5 (2.62), 18.1 (2.59) | 18.6 (1.89), 18.2 (1.83), 18.2 (1.99) | 1.03 | | 61.6, 59.9, 50.3 | 0.30 | 120 to 126 |
+
+`reshuffle bench --transport peers --workers 8 --epochs 7`, with 3 GB on tmpfs and TLS, moved 8% fewer bytes between peers than 0.4.0, so its periods overstate the gain by that much.
+
+| | period, s: 0.4.0 | now | the workers' CPU, s | memory, MB |
+|---|---|---|---|---|
+| 1 MB | 0.44, 0.37, 0.39 | 0.33, 0.29, 0.31 | 70 to 50 | 118 to 83 |
+| 110 KB | 0.38, 0.38, 0.37 | 0.31, 0.30, 0.31 | 71 to 52 | 144 to 91 |
+
+## What stands in the way
+
+**The aims for the rate and the share are missed.** The cipher and the checksums sped the bare loop up too, so the share stayed.
+
+- **On four cores** the worker spends 1.21 times the bare loop's CPU on a byte, and keeps 3.3 cores busy where the loop keeps 4. The two factors make the 0.69. The idle part lies around releases, which come several times a second in this row.
+  Connections that outlast an exchange would spare the handshakes there, but need a change of the protocol. In an epoch of minutes they hardly count.
+- **100 Gbit/s is beyond this machine.** The bare loop takes 1.9 CPU seconds a GB, so it would need 24 of these virtual cores. It stops at eight threads, and reached 34 Gbit/s.
+- **On 14 cores** the worker keeps 5.6 busy. Twice the lanes gained 2%, within the noise, on ten cores, where its two peers share the machine's memory. On a machine of its own the four connections each way, and then the data file's lock, should bind. That was not shown.
+- **The coded worker has no lanes yet.** Its CPU fell by 28% and its rate did not move, with 4.3 of 16 cores busy, so its threads' work is not the limit. The write is 15% of its CPU on a Zen 5, and lanes would share the file's lock as the write task does.
+  Room is also lent only between writes and only if it is free, while a coded disk frees its room as it decodes. So we did not build them. Whether the one writer or the feeders bound that row was not isolated. Its memory is 6 MB above 0.4.0's, which was not traced.

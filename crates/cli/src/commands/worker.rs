@@ -71,9 +71,9 @@ pub fn run(args: WorkerSettings) -> Result<()> {
     let (identity, mut network, masters) = node::begin_following(Role::Worker, name, args.node)?;
     let port_for_workers = args.port_for_workers.unwrap_or(0);
     network.set_interface_options(InterfaceOptions { interface: args.interface, port_for_workers });
-    // Direct writes leave the page cache to the trainers; they showed no gain in the period. They are off for a
-    // budget under twice the machine's memory, since they lose a third of the rate where the slice fits in the cache.
-    // Lower the threshold if trainers leave little memory for that cache. See journal/direct-writes.md.
+    // Direct writes leave the page cache to the trainers, and gain 8% where that is far smaller than the slices. They are
+    // off for a budget under twice the machine's memory, since they lose a third of the rate where the slice fits in the
+    // cache. Lower the threshold if trainers leave little memory for that cache. See journal/direct-writes.md.
     // A node's share is half of the machine's memory.
     let direct_from_bytes = args.flags.direct_writes_from.unwrap_or(4 * host::memory().bytes);
     let disk = open_disk(&args.dir)?.writing_directly_from(direct_from_bytes);
