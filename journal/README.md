@@ -743,3 +743,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A torchrun that was away](a-torchrun-that-was-away.md)
 - [A replacement does not take over a master](masters-are-not-replenished.md)
 - [The checks after stores, lost machines, lanes and views](checks-after-stores-and-lost-machines.md)
+- [The checks after the new data path](checks-after-the-new-data-path.md)
