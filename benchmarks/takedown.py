@@ -13,7 +13,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from views import FLAGS, KEYS_A_SHARD, seconds, write_corpus
+import numpy as np
+from views import FLAGS, KEYS_A_SHARD, seconds
 
 import reshuffle
 
@@ -39,6 +40,14 @@ def show(case: str, times: list[float], more: str = "") -> None:
     print(f"  {case:48} {min(times):7.3f} to {max(times):7.3f} s{more}", flush=True)
 
 
+def write_corpus(folder: Path, samples: int) -> None:
+    """No two samples are equal, since a list would have to name both."""
+    folder.mkdir()
+    for first in range(0, samples, KEYS_A_SHARD):
+        numbers = np.arange(first, min(first + KEYS_A_SHARD, samples), dtype="<u4")
+        numbers.tofile(folder / f"{first // KEYS_A_SHARD:06}.bin")
+
+
 def write_list(path: Path, numbers: list[int]) -> Path:
     path.write_text("".join(f"{it // KEYS_A_SHARD:06}.bin#{it % KEYS_A_SHARD}\n" for it in numbers))
     return path
@@ -51,7 +60,7 @@ def measure(folder: Path, samples: int) -> None:
     for count in [1, min(MOST_KEYS, samples // 2)]:
         runs = []
         for _ in range(RUNS):
-            for file in folder.glob("manifest.take*"):
+            for file in folder.glob("manifest.*take*"):
                 file.unlink()
             keys = write_list(folder / "keys", rng.sample(range(samples), count))
             runs.append(run("takedown", "--manifest", manifest, "--keys", keys))

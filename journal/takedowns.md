@@ -19,16 +19,44 @@ So the command first writes one object twice, and goes on only if the second wri
 ## Ids, keys or bytes
 
 Ids are small, and a master needs no manifest for them. But `reshuffle index` replaces a manifest at a path, and every id then moves. Keys survive that, but a row's key is its position.
-So a file has the ids, and for each sample 8 bytes of hash of its key and 8 of its content: 22 MB at the cap. In another manifest it has the same keys, and the same bytes where a key is gone or has changed.
+So a file has the ids, and for each sample 8 bytes of hash of its key and 8 of its content: 22 MB at the cap.
 
-The rule for bytes needs a limit. Otherwise one empty row that is taken down and deleted would take millions of others down, and stop every job at its limit on drops. Bytes that over eight samples have now count as boilerplate.
+The first rule guessed (commit 2fd9d18d has it). In another manifest a takedown had the same keys, and the same bytes where a key was gone or had changed, unless over eight samples had those. A tester broke it in four ways:
+
+- Rows that were cut out of a shard took down the rows that moved up.
+- A takedown of such a row said "down already" and wrote nothing, so the row came back at the next indexing.
+- Nine copies of an image came back when their folder was renamed.
+- A deleted training copy of a validation sample took that sample down, and so stopped every job.
+
+| rule | outcome |
+|---|---|
+| Bytes alone | Not enough. A new column or a repacked tar changes the bytes of every sample, and all would come back with no word |
+| Bytes, and all copies go unasked | Not built. One label file or one empty row would take thousands down, and that cannot be undone |
+| Bytes only where no copy was spared | Not built. A spared copy may be deleted later, and then nothing follows the sample that was meant |
+| Bytes, the list names all copies, and a rewritten key is refused | Chosen |
+
+So equal bytes mean the same in the first manifest as in any later one. The price is a pass over the whole manifest for each takedown, and that one of two copies cannot be taken down alone.
+The validation split cannot change, so the file notes which contents it had too. Only a copy that is new there counts.
+
+A key with other bytes is plainly another sample in two cases: the takedown's bytes are elsewhere, or its own manifest has the new bytes. Otherwise "encoded anew" and "replaced" look alike, and we refuse.
+The way out needs no flag, since repeating the takedown or renaming the file says which it is. That is why a repeat on a new manifest writes a file, even if its samples are down already.
+We thought of storing a neighbouring row's hash, to do without the former manifest. That misses an edit of only some rows, and fails once the neighbour is cut out too.
+
+## Keys that cannot see
+
+S3 denies a missing object to keys that may not list, and a denial counts as "missing" if the keys can read `made-0`. Keys that were allowed only the names that 0.4.0 wrote could read that, but no takedown and no `taken-N`. They trained on everything, with no warning.
+
+A witness of the takedowns' own as proof would refuse every such job, since no manifest of 0.4.0 has one. So the witnesses are now named `made-taken-N`. Those keys can read them, and 0.4.0 ignores them.
+Keys that may read nothing but the manifest get the same answers with and without a takedown, and 0.4.0 allowed them for a job without readers. Only a change of the manifest itself could tell them, and a URL is written once. That stays a limit.
+
+A launch with no `--manifest` used to erase the record's. It now looks there once first, and is refused if the job has takedowns. If that place is gone or does not answer, it goes on, as it did before.
 
 ## The look before a release
 
 A look must begin after the epoch is asked for. It could begin at the first member's request, and so hide behind the stragglers. It begins at the last one's, which costs at most one request, and also holds for a trainer that takes a request back. It overlaps with any wait for the slices.
 
 - **It has its own thread and connection.** The keeper of change files lists twice and reads twice for each look, makes a client for each request, and waits out outages for good.
-- **A denial is not looked into.** S3 denies a missing object to keys that may not list, and proving that takes 0.3 s of pauses. A routine look does so every 10 s, on a second thread.
+- **A denial costs two more requests.** To prove that it means "missing" takes 0.3 s of pauses, which a routine look does every 10 s, on a second thread. At first a release took any denial for that, and one 403 hid a takedown with no word. Now the next witness must be denied too, and the manifest served.
 - **Routine looks are needed anyway.** Files may be deleted at once, and a delivery that waits for one reaches no release.
 - **A store that is down costs 5 s once,** and then 1 s whenever a new look is begun. A file that is there but damaged holds the job, since going on would train on known takedowns.
 
@@ -39,6 +67,7 @@ Left alone, a master would write each takedown into the job's own change files t
 - `Dataset(corpus=...)` copies its manifest, and so escaped. It now leaves a link to the original beside the copy.
 - Staged copies are of whole files, so a job on a view kept the bytes of taken-down samples that it had not chosen. Its senders now erase those.
 - After files were deleted, `reshuffle index --view` made another manifest, which a URL refuses. It now keeps one that lacks only spent files.
+- A job that had added a folder trained on its samples, after the manifest was indexed anew and they were taken down from that. To refuse such a takedown would have left the race with a later addition. So a look also searches the added sources' manifests, and a release waits for one that had all of them.
 - Uniting drops sorted all earlier ids for each new one, which is quadratic in the number of takedowns. It builds one hash set now.
 
 ## Times
@@ -58,7 +87,7 @@ A takedown reads the manifest until it has found all keys, as `corpus drop` does
 
 ## Checks
 
-The check of promises has a round `takedowns`. We planted a bug, by which a release asks for no look (`asked != self.watch.asked` in `takedown_watch.rs` made false). Seed 11 then had 227 breaches of `corpus_is_kept` in its first job, and four tests failed. Without the bug that seed was clean, and so were six more jobs with the round, among them three on a view under etcd.
+The check of promises has a round `takedowns`. We planted a bug, by which a release asks for no look (`watch_for_takedowns` left `wanted` as it was). Seed 11 then had 227 breaches of `corpus_is_kept` in its first job, and four tests failed. Without the bug that seed was clean, and so were six more jobs with the round, among them three on a view under etcd.
 The simulation has no files beside a manifest, so it does not have takedowns.
 
 ## A master with no corpus

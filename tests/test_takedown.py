@@ -170,7 +170,7 @@ def test_a_failed_write_is_not_confirmed(store, samples, url, listing):
 def test_one_that_is_killed_at_any_request_is_whole_or_absent(store, samples, url, listing, take_down):
     keys, outcomes = list(samples), set()
     for spared in range(100):
-        for file in store.root.glob("job.take*"):
+        for file in store.root.glob("job.*take*"):
             file.unlink()
         requests, has_begun = iter(range(spared)), threading.Event()
 
@@ -215,7 +215,7 @@ def test_it_outlasts_indexing_anew_and_follows_samples_that_move(store, folder, 
     (folder / "b.jsonl").rename(folder / "renamed.jsonl")
     (folder / "c.jsonl").write_text("\n".join([rows[8], *rows[6:8]]))
     output_of("index", folder, "--manifest", manifest)
-    left = {"a.jsonl#0", "a.jsonl#2", "renamed.jsonl#1", "renamed.jsonl#2", "c.jsonl#2"}
+    left = {"a.jsonl#0", "a.jsonl#2", "renamed.jsonl#1", "renamed.jsonl#2", "c.jsonl#0", "c.jsonl#2"}
     assert visible(folder, manifest) == left
     (note,) = store.root.glob("job.found-*")
     note.write_text(note.read_text().replace('"samples":"', '"samples":"AAAA'))

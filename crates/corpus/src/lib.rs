@@ -72,8 +72,8 @@ pub use key::quoted;
 pub use key_list::{KeyList, Listed};
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
-    MAX_BAD_ROWS, Manifest, SharedManifest, Takedown, default_manifest_path, earlier_manifest_paths,
-    key_under, locate, staging_path,
+    MAX_BAD_ROWS, Manifest, SharedManifest, Takedown, TakenSamples, default_manifest_path,
+    earlier_manifest_paths, key_under, locate, staging_path,
 };
 pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;

@@ -201,7 +201,7 @@ impl Master {
         own.or(self.recorded_home().filter(|_| !self.keeping.moves_the_home))
     }
 
-    fn recorded_home(&self) -> Option<&str> {
+    pub(crate) fn recorded_home(&self) -> Option<&str> {
         self.council.latest()?.payload.home.as_deref()
     }
 

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use reshuffle_agreement::Quorum;
 use reshuffle_node::{Outbox, Time, machine::ms};
-use reshuffle_plan::{Portion, grid::SampleSet};
+use reshuffle_plan::{
+    JobSpec, Portion,
+    grid::{Addition, SampleSet, TakenDrops},
+};
 
 use crate::{Master, wording::clipped};
 
@@ -30,6 +33,8 @@ pub struct Look {
     pub place: String,
     /// The digest of the job's manifest or view.
     pub corpus: [u8; 32],
+    /// The sources that the job has added, which may have the same bytes.
+    pub additions: Vec<Addition>,
     /// A ballot waits for it, so it should take one request.
     pub is_urgent: bool,
     /// It must tell a denial from a missing file, whatever that takes.
@@ -68,12 +73,14 @@ pub struct TakedownWatch {
     wanted: u64,
     /// The serial of the last release, and what all members ask for after it.
     asked: Option<(u64, Portion)>,
-    /// When a look has last succeeded, and for which place and corpus.
-    known: Option<(Time, String, [u8; 32])>,
+    /// How many sources the job had added by then.
+    additions: usize,
+    /// The last look that has succeeded, and when it ended.
+    known: Option<(Time, Look)>,
     failure: Option<LookFailure>,
     /// A ballot that founds, launches or recovers the job waits for a look.
     is_awaited: bool,
-    /// Why this job, which has no readers, must end.
+    /// Why this job must end.
     refusal: Option<String>,
 }
 
@@ -94,7 +101,7 @@ pub fn needs_readers(count: usize, manifest: &str) -> String {
 impl Master {
     /// What is to be looked for now. Each outcome must be given to [`Self::finish_look`].
     pub fn next_look(&mut self, now: Time) -> Option<Look> {
-        let (place, corpus) = (self.place_of_the_manifest()?.to_owned(), self.spec()?.corpus);
+        let (place, corpus) = (self.place_of_takedowns()?.to_owned(), self.spec()?.corpus);
         let watch = &mut self.watch;
         let must_pause =
             watch.failure.is_some() && now < watch.ended.1 + PAUSE_AFTER_A_FAILURE && watch.asked.is_none();
@@ -108,13 +115,8 @@ impl Master {
             return None;
         }
         watch.looks_begun += 1;
-        Some(Look {
-            place,
-            corpus,
-            is_urgent,
-            is_thorough: !is_urgent || watch.is_awaited,
-            number: watch.looks_begun,
-        })
+        let (is_thorough, number) = (!is_urgent || watch.is_awaited, watch.looks_begun);
+        Some(Look { place, corpus, additions: self.known_additions().into(), is_urgent, is_thorough, number })
     }
 
     pub fn note_stage_of(&mut self, look: &Look, stage: LookStage) {
@@ -126,7 +128,7 @@ impl Master {
     }
 
     /// Takes all of the job's takedowns, each as a drop.
-    pub fn finish_look(&mut self, now: Time, look: Look, outcome: Result<Vec<SampleSet>, LookFailure>) {
+    pub fn finish_look(&mut self, now: Time, look: Look, outcome: Result<TakenDrops, LookFailure>) {
         self.has_news = true;
         if self.watch.searching.take_if(|it| *it == look.number).is_some() {
             self.watch.urgent.iter_mut().for_each(|it| it.began = now);
@@ -142,11 +144,31 @@ impl Master {
         if self.watch.failure.take().is_some() {
             self.director.note(now, "the takedowns can be read again".into());
         }
-        if self.spec().is_some_and(|it| it.grid.is_none() && it.corpus == look.corpus) && !drops.is_empty() {
-            self.watch.refusal = Some(needs_readers(SampleSet::union(&drops).len(), &look.place));
+        let count = SampleSet::union(&drops.first).len();
+        if self.spec().is_some_and(|it| it.grid.is_none() && it.corpus == look.corpus) && count > 0 {
+            self.watch.refusal = Some(needs_readers(count, &look.place));
+        } else if self.leaves_its_manifest() && !drops.is_empty() {
+            self.watch.refusal = Some(format!(
+                "samples of this job are taken down from {0}, and this launch would not heed that; give --manifest {0}",
+                look.place
+            ));
         }
         self.council.take_takedowns(look.corpus, drops);
-        self.watch.known = Some((now, look.place, look.corpus));
+        self.watch.known = Some((now, look));
+    }
+
+    /// A launch with no `--manifest` looks once more where the record has one.
+    fn place_of_takedowns(&self) -> Option<&str> {
+        self.place_of_the_manifest().or(self.recorded_home())
+    }
+
+    fn leaves_its_manifest(&self) -> bool {
+        self.place_of_the_manifest().is_none() && self.recorded_home().is_some()
+    }
+
+    /// Those of the record, and any that it is about to take in.
+    fn known_additions(&self) -> &[Addition] {
+        self.council.complete_settings().or(self.spec()).map_or(&[], JobSpec::additions)
     }
 
     fn note_failed_look(&mut self, now: Time, failure: LookFailure) {
@@ -171,10 +193,11 @@ impl Master {
     pub(crate) fn watch_for_takedowns(&mut self, now: Time, out: &mut Outbox) {
         let is_watching = self.council.is_leading() && self.place_of_the_manifest().is_some();
         let asked = is_watching.then(|| self.director.asked_by_all()).flatten();
-        if asked.is_some() && asked != self.watch.asked {
+        let additions = self.known_additions().len();
+        if asked.is_some() && (asked != self.watch.asked || additions != self.watch.additions) {
             self.watch.wanted = self.watch.looks_begun + 1;
         }
-        self.watch.asked = asked;
+        (self.watch.asked, self.watch.additions) = (asked, additions);
         self.watch.is_awaited &= !self.council.is_leading();
         if self.is_look_overdue(now) && self.watch.failure.is_none() {
             self.note_failed_look(now, LookFailure::Unreachable("their store does not answer".into()));
@@ -198,6 +221,7 @@ impl Master {
         let watch = &self.watch;
         self.place_of_the_manifest().is_none()
             || watch.asked.is_some()
+                && watch.additions == self.known_additions().len()
                 && watch.refusal.is_none()
                 && !matches!(watch.failure, Some(LookFailure::Unusable(_)))
                 && (watch.ended.0 >= watch.wanted || self.is_look_overdue(now))
@@ -207,11 +231,12 @@ impl Master {
     /// older than a takedown, so a job that has not been running needs them before it hands anything out.
     pub(crate) fn knows_the_takedowns(&mut self, now: Time, quorum: Quorum) -> bool {
         let is_fresh = self.takedowns_known_at().is_some_and(|at| now < at + LOOK_HOLDS_FOR);
-        // A job without readers has never needed more than the manifest itself.
-        let does_without = self.spec().is_some_and(|it| it.grid.is_none())
+        // A job without readers has never needed more than the manifest itself, nor one that leaves it even that.
+        let does_without = (self.spec().is_some_and(|it| it.grid.is_none()) || self.leaves_its_manifest())
             && matches!(self.watch.failure, Some(LookFailure::Unreachable(_)));
-        let knows = self.place_of_the_manifest().is_none()
+        let knows = self.place_of_takedowns().is_none()
             || self.has_missed_no_change(quorum)
+                && (self.council.is_leading() || !self.leaves_its_manifest())
             || (is_fresh || does_without) && self.watch.refusal.is_none();
         self.watch.is_awaited = !knows;
         if !knows && self.watch.urgent.is_none() {
@@ -221,8 +246,9 @@ impl Master {
     }
 
     fn takedowns_known_at(&self) -> Option<Time> {
-        let (at, place, corpus) = self.watch.known.as_ref()?;
-        (self.place_of_the_manifest()? == place && self.spec()?.corpus == *corpus).then_some(*at)
+        let (at, look) = self.watch.known.as_ref()?;
+        let is_of_the_job = self.spec()?.corpus == look.corpus && self.known_additions() == look.additions;
+        (self.place_of_takedowns()? == look.place && is_of_the_job).then_some(*at)
     }
 
     /// Whether the job has changes that new machines would not find among the takedowns.
@@ -244,6 +270,6 @@ impl Master {
             LookFailure::Unusable(cause) => cause,
             LookFailure::Unreachable(cause) => Some(cause).filter(|_| self.watch.is_awaited)?,
         };
-        Some(format!("the takedowns beside {}: {cause}", self.place_of_the_manifest()?))
+        Some(format!("the takedowns beside {}: {cause}", self.place_of_takedowns()?))
     }
 }

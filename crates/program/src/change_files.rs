@@ -140,6 +140,10 @@ impl<E: Kind> ChangeFiles<E> {
         self.file(self.entries.len() + 1)
     }
 
+    pub fn next_witness(&self) -> ManifestPlace {
+        self.witness(self.entries.len() + 1)
+    }
+
     /// Whether the store lets only one of two writers have a number. In a folder, this also makes the files that have been
     /// read durable, whose writers may have been killed before they could.
     pub fn takes_each_number_once(&self) -> Result<bool> {

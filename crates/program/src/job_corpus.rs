@@ -147,6 +147,27 @@ impl JobManifests {
         kept.chain(cached).flat_map(|path| Manifest::open(&path)).find(|it| it.digest() == addition.digest)
     }
 
+    /// An added source's manifest from the cache, or from beside one of these places. It writes no file that a job uses.
+    /// It fails only if a store does not answer.
+    pub fn added_beside(
+        firsts: &[ManifestPlace],
+        addition: &Addition,
+    ) -> Result<Option<Manifest>, CorpusError> {
+        let cached = CorpusSpec::from_args(&addition.flags).map(|it| cached_path(&it, addition.digest));
+        let kept = firsts
+            .iter()
+            .flat_map(ManifestPlace::through_links)
+            .map(|it| it.beside(&suffix(addition.digest)));
+        for place in cached.map(ManifestPlace::Path).into_iter().chain(kept) {
+            match place.open_privately() {
+                Ok(manifest) if manifest.digest() == addition.digest => return Ok(Some(manifest)),
+                Err(error) if error.is_transient() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
     /// A path may mean another file on this machine than on the master's.
     pub fn is_at(&self, place: &ManifestPlace) -> bool {
         matches!(place, ManifestPlace::Url(_))

@@ -1,19 +1,23 @@
 //! The files `MANIFEST.takedown-1`, `-2` and so on. Each is a drop that every job and view of the manifest has.
 //! See journal/takedowns.md.
 
-use std::{collections::HashSet, slice};
+use std::{collections::HashSet, path::Path, slice};
 
-use anyhow::{Result, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Takedown, quoted};
-use reshuffle_plan::{SampleId, grid::SampleSet};
+use anyhow::{Result, anyhow, ensure};
+use reshuffle_corpus::{CorpusError, Manifest, Takedown, TakenSamples, quoted};
+use reshuffle_plan::{
+    JobSpec, SampleId,
+    grid::{Addition, SampleSet, TakenDrops},
+};
 
 use crate::{
     change_files::{ChangeFiles, Kind},
     indexing::outlasting_outages,
+    job_corpus::JobManifests,
     kept_changes::is_read_only,
     logging,
     pinning::ManifestPlace,
-    takedowns_found::{find_all, note_all},
+    takedowns_found::{find_all, note_all, place_of_former},
 };
 
 /// Over all takedowns of a manifest. It bounds the files, and so the time that every launch spends on them.
@@ -25,11 +29,12 @@ pub const BEYOND_THE_CAP: &str = "leave the samples out of a view, with `reshuff
 
 impl Kind for Takedown {
     const STEM: &str = "takedown-";
-    const WITNESS_STEM: &str = "taken-";
+    /// Keys that may read only the change files and their witnesses see these too, and so learn what they miss.
+    const WITNESS_STEM: &str = "made-taken-";
     const SERIES: &str = "this manifest's takedowns";
     const CONTENT: &str = "a takedown";
-    const IF_LOST: &str =
-        "put it back or, if it is lost, write {} into a file of that name and repeat that takedown";
+    const IF_LOST: &str = "let these keys read all files whose names begin with the manifest's, or put it back. If it is lost, \
+         write {} into a file of that name and repeat that takedown";
 
     fn is_valid(&self) -> bool {
         self.is_valid()
@@ -108,6 +113,11 @@ impl Takedowns {
         self.places.iter().map(ChangeFiles::next_file).collect()
     }
 
+    /// The witnesses of [`Self::next_files`].
+    pub fn next_witnesses(&self) -> Vec<ManifestPlace> {
+        self.places.iter().map(ChangeFiles::next_witness).collect()
+    }
+
     /// As [`Self::drops`], if that needs no manifest: all were made on the one with this digest.
     pub fn drops_as_written(&self, digest: [u8; 32]) -> Option<Vec<SampleSet>> {
         self.all().iter().map(|it| it.samples_in(digest).cloned()).collect()
@@ -131,11 +141,77 @@ impl Takedowns {
         Ok(drops)
     }
 
+    /// Adds the drops from the sources that a job has added to those from its `first` manifest, which this machine may
+    /// have at `own`.
+    pub fn with_added(
+        &self,
+        first: Vec<SampleSet>,
+        own: &Path,
+        additions: &[Addition],
+    ) -> Result<TakenDrops, CorpusError> {
+        let of_added = |addition: &Addition| {
+            let missing = || {
+                CorpusError::unusable(
+                    "the manifest of a source that the job has added".into(),
+                    "is needed to find the samples that are taken down, and cannot be read",
+                    "put it back beside --manifest",
+                )
+            };
+            let places = [ManifestPlace::Path(own.into()), self.manifest.clone()];
+            let added = JobManifests::added_beside(&places, addition)?.ok_or_else(missing)?;
+            let found = Takedown::find_all(&self.all(), &added, &|_| None)?.into_iter();
+            Ok((addition.digest, found.map(|it| it.samples).filter(|it| !it.is_empty()).collect()))
+        };
+        let added = additions.iter().filter(|_| !self.is_empty()).map(of_added);
+        Ok(TakenDrops { first, added: added.collect::<Result<_, CorpusError>>()? })
+    }
+
+    /// The settings of a job that began with this manifest or view, with all of its takedowns.
+    pub fn bind(&self, spec: &JobSpec, manifest: &Manifest) -> Result<JobSpec, CorpusError> {
+        let drops = self.with_added(self.drops(manifest)?, manifest.path(), spec.additions())?;
+        Ok(spec.clone().with_takedowns(&drops.in_job(spec), 0))
+    }
+
     /// Tells the manifest which samples are taken down. Returns each takedown's, by their ids in the whole manifest.
     pub fn apply_to(&self, manifest: &Manifest) -> Result<Vec<SampleSet>, CorpusError> {
-        let in_whole = find_all(&self.all(), manifest.whole(), &self.home)?;
+        let found = find_all(&self.all(), manifest.whole(), &self.home)?;
+        self.rule_out_rewritten(&found, manifest.whole())?;
+        let in_whole = Vec::from_iter(found.into_iter().map(|it| it.samples));
         manifest.allow_for_takedowns(&in_whole);
         Ok(in_whole)
+    }
+
+    /// Nothing shows whether such a sample is meant, until it is taken down too. A later takedown of its key has said so.
+    fn rule_out_rewritten(&self, found: &[TakenSamples], whole: &Manifest) -> Result<(), CorpusError> {
+        let all = self.all();
+        for (number, TakenSamples { rewritten, .. }) in found.iter().enumerate() {
+            let open = rewritten.retaining(|&id| !found.iter().any(|it| it.samples.has(id)));
+            let open = all[number + 1..].iter().try_fold(open, |open, it| it.unnamed_among(whole, &open))?;
+            let Some(&first) = open.first() else { continue };
+            let (more, former) = (open.len() - 1, place_of_former(&self.home, all[number].made_on()));
+            let more = if more == 0 { String::new() } else { format!(", as do {more} more") };
+            let unless = match former.is_shown_absent() {
+                true => format!(
+                    " (if other samples have only moved up, copy the manifest that it was taken down from to {former}, \
+                     and run `reshuffle index` again)"
+                ),
+                false => String::new(),
+            };
+            return Err(CorpusError::unusable(
+                format!("the key {}", quoted(&whole.label(first)?.key)),
+                format!("was taken down from {}, and has other bytes now{more}{unless}", self.manifest),
+                "if it is the same sample, repeat its takedown on this manifest. If it is a new one, give its file \
+                 another name, and index again",
+            ));
+        }
+        Ok(())
+    }
+
+    /// The samples of the `whole` manifest that have the bytes of one of these, and are not taken down.
+    pub fn other_copies(&self, whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
+        let copies = Takedown::copies_of(whole, samples)?;
+        let found = if copies.is_empty() { Vec::new() } else { find_all(&self.all(), whole, &self.home)? };
+        Ok(copies.retaining(|&id| !found.iter().any(|it| it.samples.has(id))))
     }
 
     /// For a launch on this manifest or view: its [drops](Self::drops). Fails if the job cannot have them.
@@ -177,6 +253,13 @@ impl Takedowns {
                 Err(error) if is_read_only(&error) => {
                     logging::warning(&format!("{error:#}; so do not point that link at another manifest"));
                 }
+                // It is too late for a refusal, which says that nothing has changed.
+                Err(error) if error.is::<Refused>() => {
+                    return Err(anyhow!(
+                        "it is kept beside {}, but beside a link to that, {error}",
+                        self.home
+                    ));
+                }
                 outcome => _ = outcome?,
             }
         }
@@ -198,14 +281,20 @@ impl Takedowns {
         );
         loop {
             let unseen = Vec::from_iter(files.entries().skip(earlier.len()).map(|it| it.1));
-            earlier.extend(find_all(&unseen, whole, &self.home)?);
-            let down = HashSet::<&SampleId>::from_iter(earlier.iter().flat_map(|it| it.iter()));
-            let new = samples.retaining(|id| !down.contains(id));
+            earlier.extend(find_all(&unseen, whole, &self.home)?.into_iter().map(|it| it.samples));
+            // What is down only through another manifest's takedown has no mark of its key and bytes in this one.
+            let own = files.entries().filter_map(|it| it.1.samples_in(whole.digest()));
+            let marked = HashSet::<&SampleId>::from_iter(own.flat_map(|it| it.iter()));
+            let new = samples.retaining(|id| !marked.contains(id));
             if new.is_empty() {
                 return files.attest().map(|()| written);
             }
-            check_the_cap(down.len(), &earlier, &new)?;
-            written = new.len();
+            let down = HashSet::<&SampleId>::from_iter(earlier.iter().flat_map(|it| it.iter()));
+            let not_down = new.retaining(|id| !down.contains(id));
+            if !not_down.is_empty() {
+                check_the_cap(down.len(), &earlier, &not_down)?;
+            }
+            written = not_down.len();
             let takedown = match draft.take().filter(|it| it.samples_in(whole.digest()) == Some(&new)) {
                 Some(same) => same,
                 None => Takedown::of(whole, new)?,

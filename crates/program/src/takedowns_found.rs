@@ -2,8 +2,7 @@
 //! pass once, and notes the ids in a file `MANIFEST.found-HASH`. A note that is missing or damaged costs only time.
 
 use anyhow::Result;
-use reshuffle_corpus::{CorpusError, Manifest, Takedown};
-use reshuffle_plan::grid::SampleSet;
+use reshuffle_corpus::{CorpusError, Manifest, Takedown, TakenSamples};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -16,7 +15,7 @@ use crate::{
 struct Note {
     /// Its own extension, so that a copy under another name does not count.
     name: String,
-    samples: SampleSet,
+    found: TakenSamples,
 }
 
 /// As [`Takedown::find_all`], by the notes beside `home` where there are any.
@@ -24,34 +23,52 @@ pub fn find_all(
     takedowns: &[&Takedown],
     whole: &Manifest,
     home: &ManifestPlace,
-) -> Result<Vec<SampleSet>, CorpusError> {
-    let at_hand = |it: &&Takedown| it.samples_in(whole.digest()).cloned().or_else(|| noted(it, whole, home));
-    let known = Vec::from_iter(takedowns.iter().map(at_hand));
+) -> Result<Vec<TakenSamples>, CorpusError> {
+    let known = Vec::from_iter(takedowns.iter().map(|it| at_hand(it, whole, home)));
     let others = Vec::from_iter(takedowns.iter().zip(&known).filter(|it| it.1.is_none()).map(|it| *it.0));
-    let mut found = Takedown::find_all(&others, whole)?.into_iter();
+    let mut found = search(&others, whole, home)?.into_iter();
     Ok(known.into_iter().filter_map(|it| it.or_else(|| found.next())).collect())
 }
 
-/// Writes the notes that are missing.
+/// Writes the notes that are missing, and those in which a former manifest may since have settled a sample.
 pub fn note_all(takedowns: &[&Takedown], whole: &Manifest, home: &ManifestPlace) -> Result<()> {
-    let lacks_a_note =
-        |it: &&Takedown| it.samples_in(whole.digest()).is_none() && noted(it, whole, home).is_none();
+    let lacks_a_note = |it: &&Takedown| at_hand(it, whole, home).is_none_or(|it| !it.rewritten.is_empty());
     let takedowns = Vec::from_iter(takedowns.iter().copied().filter(lacks_a_note));
-    for (takedown, samples) in takedowns.iter().zip(Takedown::find_all(&takedowns, whole)?) {
+    for (takedown, found) in takedowns.iter().zip(search(&takedowns, whole, home)?) {
         let name = name_of(takedown, whole);
-        home.beside(&name).replace(&encode(&Note { name, samples }))?;
+        home.beside(&name).replace(&encode(&Note { name, found }))?;
     }
     Ok(())
 }
 
-fn noted(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Option<SampleSet> {
+/// Where `reshuffle index` keeps the manifest with this digest, once it has replaced it.
+pub fn place_of_former(home: &ManifestPlace, digest: [u8; 32]) -> ManifestPlace {
+    home.beside(&blake3::Hash::from(digest).to_hex()[..16])
+}
+
+fn search(
+    takedowns: &[&Takedown],
+    whole: &Manifest,
+    home: &ManifestPlace,
+) -> Result<Vec<TakenSamples>, CorpusError> {
+    let open = |digest| {
+        let places = [place_of_former(home, digest), home.clone()];
+        places.iter().flat_map(ManifestPlace::open_privately).find(|it| it.digest() == digest)
+    };
+    Takedown::find_all(takedowns, whole, &open)
+}
+
+fn at_hand(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Option<TakenSamples> {
+    if let Some(samples) = takedown.samples_in(whole.digest()) {
+        return Some(TakenSamples { samples: samples.clone(), ..TakenSamples::default() });
+    }
     let name = name_of(takedown, whole);
     let note: Note = decode(&home.beside(&name).read().ok()??)?;
-    (note.name == name).then_some(note.samples)
+    (note.name == name).then_some(note.found)
 }
 
 fn name_of(takedown: &Takedown, whole: &Manifest) -> String {
-    let hash =
-        blake3::Hasher::new().update(&whole.digest()).update(takedown.marks_as_text().as_bytes()).finalize();
-    format!("found-{:.32}", hash.to_hex())
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&whole.digest()).update(&takedown.made_on()).update(takedown.marks_as_text().as_bytes());
+    format!("found-{:.32}", hasher.finalize().to_hex())
 }

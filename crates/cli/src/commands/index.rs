@@ -1,7 +1,8 @@
 use std::io::{Write, stdout};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::{IndexOptions, Location, Manifest, Strays, default_staging_root};
+use reshuffle_plan::grid::SampleSet;
 use reshuffle_program::{
     corpus::{CorpusSpec, SelectionFlags, describe_validation},
     flags, indexing, logging,
@@ -70,8 +71,12 @@ pub fn run(args: Args) -> Result<()> {
             made
         }
     };
-    if let Some(Err(error)) = takedowns.map(|it| it.carry_over_to(&manifest)) {
-        logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
+    if let Some(takedowns) = takedowns {
+        if let Err(error) = takedowns.carry_over_to(&manifest) {
+            logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
+        }
+        let down = takedowns.apply_to(&manifest).with_context(|| format!("no job can use {place} yet"))?;
+        logging::notice(&format!("{} of its samples are taken down", SampleSet::union(&down).len()));
     }
     if !args.no_staging {
         indexing::stage_all(&corpus, &manifest)?;

@@ -77,9 +77,8 @@ pub fn run(args: Args) -> Result<()> {
     args.job.check_view(&manifest)?;
     let spec = settings(&args, &manifest)?;
     flags::check_spec(&spec)?;
-    let takedowns =
-        args.corpus.manifest.as_ref().map(|it| Takedowns::read(it)?.drops(&manifest)).transpose()?;
-    let spec = spec.with_takedowns(&takedowns.unwrap_or_default(), 0);
+    let bound = args.corpus.manifest.as_ref().map(|it| Takedowns::read(it)?.bind(&spec, &manifest));
+    let spec = bound.transpose()?.unwrap_or(spec);
     spec.check_mixes()?;
 
     // A drop leaves a hole and moves no other sample, so the order without drops has each where it would have been.

@@ -154,14 +154,14 @@ fn with_takedowns(
     let own =
         ManifestPlace::pinned_in(&status.corpus).or(recorded).filter(|_| status.leads || given.is_none());
     own.iter().chain(given).filter(|_| spec.grid.is_some()).try_fold(spec.clone(), |spec, place| {
-        match Takedowns::read(place).and_then(|it| it.drops(manifest)) {
+        match Takedowns::read(place).and_then(|it| it.bind(&spec, manifest)) {
             Err(error) if status.leads => {
                 reshuffle_program::logging::warning(&format!(
                     "going by the master's takedowns, since {error}"
                 ));
                 Ok(spec)
             }
-            drops => Ok(spec.with_takedowns(&drops?, 0)),
+            bound => Ok(bound?),
         }
     })
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     fs,
-    io::{Write, stdout},
+    io::{BufWriter, Write, stdout},
     path::{Path, PathBuf},
 };
 
@@ -12,6 +12,7 @@ use reshuffle_corpus::{CorpusError, KeyList, Manifest, manifest_cache, quoted};
 use reshuffle_plan::grid::SampleSet;
 use reshuffle_program::{
     job_corpus::JobManifests,
+    logging,
     pinning::ManifestPlace,
     takedowns::{BEYOND_THE_CAP, MOST_KEYS, Refused, Takedowns},
 };
@@ -40,13 +41,43 @@ pub fn run(Args { manifest: place, keys }: Args) -> Result<()> {
     let whole = place.check_kind(None, place.open_privately()?)?;
     let samples = find(&whole, listed, &list)?;
     let mut takedowns = Takedowns::read(&place)?;
+    check_copies(&whole, &takedowns.other_copies(&whole, &samples)?, &list)?;
     let new = takedowns.add(&whole, &samples).map_err(|error| match error.is::<Refused>() {
         true => error,
         false => Unconfirmed(format!("{error:#}")).into(),
     })?;
     let earlier = samples.len() - new;
     let earlier = if earlier == 0 { String::new() } else { format!("; {earlier} were down already") };
-    Ok(writeln!(stdout(), "took down {new} samples of {place}{earlier}")?)
+    // The takedown is kept, whether or not that can be said.
+    _ = writeln!(stdout(), "took down {new} samples of {place}{earlier}");
+    Ok(())
+}
+
+/// A takedown binds bytes, so its list must name every training sample that has them. Prints those that it lacks.
+fn check_copies(whole: &Manifest, copies: &SampleSet, list: &KeyList) -> Result<()> {
+    let (training, held_out) = copies.split_at(copies.partition_point(|it| it.0 < whole.sizes().samples()));
+    let key = |&id| whole.label(id).map(|it| quoted(&it.key));
+    if let Some(first) = training.first() {
+        let mut out = BufWriter::new(stdout());
+        for copy in training.iter().take(MOST_KEYS) {
+            _ = writeln!(out, "{}", key(copy)?);
+        }
+        bail!(Refused(format!(
+            "{} other samples have the same bytes, such as {}, and a takedown binds bytes; add the keys on standard \
+             output to {}. To keep those samples, {BEYOND_THE_CAP}",
+            training.len(),
+            key(first)?,
+            list.name()
+        )));
+    }
+    if let Some(first) = held_out.first() {
+        logging::warning(&format!(
+            "the validation split keeps {} samples with the same bytes, such as {}",
+            held_out.len(),
+            key(first)?
+        ));
+    }
+    Ok(())
 }
 
 /// Whether reshuffle has put the manifest there for its own use: in the cache, or in the folder of `up` or `run`.

@@ -26,7 +26,7 @@ pub use read::Manifest;
 pub(crate) use read::{Part, batches_of_ids};
 pub use scan::scan;
 pub use shared::SharedManifest;
-pub use takedown::Takedown;
+pub use takedown::{Takedown, TakenSamples};
 pub(crate) use tally::Tally;
 pub(crate) use view::Chosen;
 pub(crate) use write::Draft;

@@ -1,4 +1,6 @@
-//! Samples that are taken down from a manifest, named so that they are found again after the corpus is indexed anew.
+//! A takedown binds bytes: in any manifest it has the samples with the bytes that were taken down.
+
+use std::ops::Range;
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use rayon::prelude::*;
@@ -14,8 +16,6 @@ use super::{
 };
 use crate::CorpusError;
 
-/// Bytes that more samples have are boilerplate, and do not show where a sample has moved.
-const MOST_COPIES: usize = 8;
 const MARK_BYTES: usize = 16;
 
 /// It is stored beside the manifest, so its fields and its marks must keep their meaning.
@@ -27,10 +27,22 @@ pub struct Takedown {
     samples: SampleSet,
     /// Each sample's [`Mark`], in base 64.
     marks: String,
+    /// The contents that the validation split has too. It keeps them.
+    held_out: Vec<u64>,
+}
+
+/// What a manifest has of a takedown.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TakenSamples {
+    pub samples: SampleSet,
+    /// They have the key of a sample whose bytes are gone, and bytes that the takedown's own manifest is not known to
+    /// have. So each may be that sample in another encoding, or a new one.
+    pub rewritten: SampleSet,
 }
 
 /// Hashes of a sample's key and of its bytes before compression.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy)]
 struct Mark {
     key: u64,
     content: u64,
@@ -50,16 +62,20 @@ impl Mark {
 impl Takedown {
     /// `samples` are training samples of the `whole` manifest.
     pub fn of(whole: &Manifest, samples: SampleSet) -> Result<Self, CorpusError> {
-        let spans = whole.spans();
-        let mark = |&SampleId(id): &SampleId| {
-            let span = spans.iter().rfind(|it| it.first_id <= id).expect("the first span begins at 0");
-            let entry = span.manifest.entry(SampleId(id - span.first_id + span.own_ids.start))?;
-            let Mark { key, content } = Mark::of(span, &entry);
-            Ok([key, content].map(u64::to_le_bytes))
-        };
-        let marks = samples.par_iter().map(mark).collect::<Result<Vec<_>, CorpusError>>()?;
+        let marks = marks_of(whole, &samples)?;
+        let held_out = with_contents(whole, whole.sizes().validation_ids(), &contents_of(&marks))?;
+        let mut held_out = Vec::from_iter(held_out.iter().map(|it| it.1.content));
+        held_out.sort_unstable();
+        held_out.dedup();
+        let marks = Vec::from_iter(marks.iter().map(|it| [it.key, it.content].map(u64::to_le_bytes)));
         let marks = STANDARD.encode(marks.as_flattened().as_flattened());
-        Ok(Self { manifest: whole.digest(), samples, marks })
+        Ok(Self { manifest: whole.digest(), samples, marks, held_out })
+    }
+
+    /// The other samples of the `whole` manifest that have the bytes of one of these.
+    pub fn copies_of(whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
+        let all = with_contents(whole, all_ids(whole), &contents_of(&marks_of(whole, samples)?))?;
+        Ok(all.into_iter().map(|it| it.0).filter(|&id| !samples.has(id)).collect())
     }
 
     pub fn is_valid(&self) -> bool {
@@ -71,28 +87,70 @@ impl Takedown {
         (self.manifest == digest).then_some(&self.samples)
     }
 
-    /// The samples that each takedown has in the `whole` manifest, which may have been made before or after theirs.
-    ///
-    /// In another manifest than its own, a takedown has the samples with its keys. Where such a key is gone or has other
-    /// bytes, it also has the samples with the former bytes, so that it follows a renamed file or a row that has moved.
-    pub fn find_all(takedowns: &[&Self], whole: &Manifest) -> Result<Vec<SampleSet>, CorpusError> {
-        let own = |it: &Self| it.samples_in(whole.digest()).cloned();
-        let marks = takedowns.iter().map(|it| if own(it).is_some() { Vec::new() } else { it.marks() });
-        let marks = Vec::from_iter(marks);
-        let Matches { by_key, by_content } = Matches::of(marks.iter().flatten(), whole)?;
-        let samples_of = |mark: &Mark| {
-            let named = by_key.get(&mark.key);
-            let has_moved = named.is_none_or(|&(_, content)| content != mark.content);
-            let copies = by_content.get(&mark.content).filter(|it| has_moved && it.len() <= MOST_COPIES);
-            named.map(|it| it.0).into_iter().chain(copies.into_iter().flatten().copied())
-        };
-        let found = |(it, marks): (&&Self, &Vec<Mark>)| {
-            own(it).unwrap_or_else(|| marks.iter().flat_map(samples_of).collect())
-        };
-        Ok(takedowns.iter().zip(&marks).map(found).collect())
+    /// The digest of the manifest that it was made on.
+    pub fn made_on(&self) -> [u8; 32] {
+        self.manifest
     }
 
-    /// All that decides which samples it has in another manifest.
+    /// What the `whole` manifest has of each takedown. It may have been made before or after theirs, which `open` finds
+    /// by their digests.
+    pub fn find_all(
+        takedowns: &[&Self],
+        whole: &Manifest,
+        open: &dyn Fn([u8; 32]) -> Option<Manifest>,
+    ) -> Result<Vec<TakenSamples>, CorpusError> {
+        let marks = Vec::from_iter(takedowns.iter().map(|it| it.marks()));
+        let (keys, contents): (FxHashSet<_>, FxHashSet<_>) =
+            marks.iter().flatten().map(|it| (it.key, it.content)).unzip();
+        let (mut by_key, mut by_content) = (FxHashMap::default(), FxHashMap::<_, Vec<_>>::default());
+        let ids = if keys.is_empty() { 0..0 } else { all_ids(whole) };
+        for (id, mark) in matching(whole, ids, |it| keys.contains(&it.key) || contents.contains(&it.content))?
+        {
+            by_key.insert(mark.key, (id, mark.content));
+            by_content.entry(mark.content).or_default().push(id);
+        }
+        let (training, mut found) = (whole.sizes().samples(), Vec::new());
+        let mut changed = FxHashMap::<_, Vec<_>>::default();
+        for (number, (takedown, marks)) in takedowns.iter().zip(&marks).enumerate() {
+            let (mut lacking, mut samples) = (FxHashMap::<_, usize>::default(), Vec::new());
+            marks.iter().for_each(|it| *lacking.entry(it.content).or_default() += 1);
+            for (content, count) in &mut lacking {
+                let (is_held_out, before) = (takedown.held_out.binary_search(content).is_ok(), samples.len());
+                let all = by_content.get(content).into_iter().flatten().copied();
+                samples.extend(all.filter(|id| id.0 < training || !is_held_out));
+                *count = count.saturating_sub(samples.len() - before);
+            }
+            let gone = marks.iter().filter(|it| lacking[&it.content] > 0);
+            let successors = gone.filter_map(|it| by_key.get(&it.key).filter(|now| now.1 != it.content));
+            successors.for_each(|&now| changed.entry(takedown.manifest).or_default().push((number, now)));
+            found.push((samples, Vec::new()));
+        }
+        for (digest, successors) in changed {
+            let contents = successors.iter().map(|(_, now)| now.1).collect();
+            let former = open(digest).map(|it| with_contents(&it, all_ids(&it), &contents)).transpose()?;
+            let former = FxHashSet::from_iter(former.iter().flatten().map(|it| it.1.content));
+            for (number, (id, _)) in successors.into_iter().filter(|(_, now)| !former.contains(&now.1)) {
+                found[number].1.push(id);
+            }
+        }
+        let sets = |(samples, rewritten): (Vec<_>, Vec<_>)| TakenSamples {
+            samples: samples.into_iter().collect(),
+            rewritten: rewritten.into_iter().collect(),
+        };
+        Ok(found.into_iter().map(sets).collect())
+    }
+
+    /// Those of these samples of the `whole` manifest whose keys it does not have.
+    pub fn unnamed_among(&self, whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
+        if samples.is_empty() {
+            return Ok(SampleSet::default());
+        }
+        let keys = FxHashSet::from_iter(self.marks().iter().map(|it| it.key));
+        let marked = samples.iter().zip(marks_of(whole, samples)?);
+        Ok(marked.filter(|it| !keys.contains(&it.1.key)).map(|it| *it.0).collect())
+    }
+
+    /// With [`Self::made_on`], it decides which samples it has in another manifest.
     pub fn marks_as_text(&self) -> &str {
         &self.marks
     }
@@ -107,39 +165,46 @@ impl Takedown {
     }
 }
 
-/// The samples of a manifest that share a key or their bytes with some marks.
-#[derive(Default)]
-struct Matches {
-    /// With the hash of the bytes that the key has now.
-    by_key: FxHashMap<u64, (SampleId, u64)>,
-    /// No list grows further once it is over [`MOST_COPIES`].
-    by_content: FxHashMap<u64, Vec<SampleId>>,
+fn marks_of(whole: &Manifest, samples: &SampleSet) -> Result<Vec<Mark>, CorpusError> {
+    let spans = whole.spans();
+    let mark = |&SampleId(id): &SampleId| {
+        let span = spans.iter().rfind(|it| it.first_id <= id).expect("the first span begins at 0");
+        Ok(Mark::of(span, &span.manifest.entry(SampleId(id - span.first_id + span.own_ids.start))?))
+    };
+    samples.par_iter().map(mark).collect()
 }
 
-impl Matches {
-    /// Reads the whole manifest once, unless there are no marks.
-    fn of<'a>(marks: impl Iterator<Item = &'a Mark>, whole: &Manifest) -> Result<Self, CorpusError> {
-        let (keys, contents): (FxHashSet<_>, FxHashSet<_>) = marks.map(|it| (it.key, it.content)).unzip();
-        let mut matches = Self::default();
-        for span in whole.spans().iter().filter(|_| !keys.is_empty()) {
-            for batch in batches_of_ids(span.own_ids.end - span.own_ids.start) {
-                let ids = span.own_ids.start + batch.start..span.own_ids.start + batch.end;
-                let judge = |entry| {
-                    let mark = Mark::of(span, &entry);
-                    (mark, keys.contains(&mark.key), contents.contains(&mark.content))
-                };
-                let judged = span.manifest.map_entries(ids, |_| true, judge)?;
-                for (id, (mark, has_the_key, has_the_bytes)) in (span.first_id + batch.start..).zip(judged) {
-                    if has_the_key {
-                        matches.by_key.insert(mark.key, (SampleId(id), mark.content));
-                    }
-                    if has_the_bytes {
-                        let copies = matches.by_content.entry(mark.content).or_default();
-                        copies.extend((copies.len() <= MOST_COPIES).then_some(SampleId(id)));
-                    }
-                }
-            }
+fn contents_of(marks: &[Mark]) -> FxHashSet<u64> {
+    marks.iter().map(|it| it.content).collect()
+}
+
+fn all_ids(whole: &Manifest) -> Range<u64> {
+    0..whole.sizes().all_samples()
+}
+
+fn with_contents(
+    whole: &Manifest,
+    ids: Range<u64>,
+    contents: &FxHashSet<u64>,
+) -> Result<Vec<(SampleId, Mark)>, CorpusError> {
+    matching(whole, ids, |it| contents.contains(&it.content))
+}
+
+/// One pass over the spans that begin among these ids.
+fn matching(
+    whole: &Manifest,
+    ids: Range<u64>,
+    is_wanted: impl Fn(&Mark) -> bool + Sync,
+) -> Result<Vec<(SampleId, Mark)>, CorpusError> {
+    let mut found = Vec::new();
+    for span in whole.spans().iter().filter(|it| ids.contains(&it.first_id)) {
+        for batch in batches_of_ids(span.own_ids.end - span.own_ids.start) {
+            let own_ids = span.own_ids.start + batch.start..span.own_ids.start + batch.end;
+            let judge = |entry| Some(Mark::of(span, &entry)).filter(&is_wanted);
+            let judged =
+                (span.first_id + batch.start..).zip(span.manifest.map_entries(own_ids, |_| true, judge)?);
+            found.extend(judged.filter_map(|(id, mark)| Some((SampleId(id), mark?))));
         }
-        Ok(matches)
     }
+    Ok(found)
 }

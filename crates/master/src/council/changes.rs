@@ -3,7 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use reshuffle_plan::{JobSpec, Membership, grid::SampleSet};
+use reshuffle_plan::{
+    JobSpec, Membership,
+    grid::{SampleSet, TakenDrops},
+};
 use reshuffle_wire::{
     control::RunId,
     record::{JobName, JobRecord, RecordLabel},
@@ -22,7 +25,7 @@ pub struct KnownChanges {
     kept: Vec<(Option<JobName>, JobSpec)>,
     records: Vec<(RecordLabel, JobSpec)>,
     /// The digest of a manifest or view, and what each takedown drops from it.
-    takedowns: ([u8; 32], Vec<SampleSet>),
+    takedowns: ([u8; 32], TakenDrops),
     /// The runs and [`RecordLabel::changes`] of all records that have been taken in.
     taken_in: BTreeSet<(RunId, u64)>,
     /// The job's settings with all of those changes, if they lack any.
@@ -49,15 +52,11 @@ impl Council {
     }
 
     /// Takes in the takedowns of the corpus with this digest. Looks may end out of order, so it forgets none.
-    pub fn take_takedowns(&mut self, corpus: [u8; 32], mut drops: Vec<SampleSet>) {
+    pub fn take_takedowns(&mut self, corpus: [u8; 32], drops: TakenDrops) {
         if self.changes.takedowns.0 != corpus {
-            self.changes.takedowns = (corpus, Vec::new());
+            self.changes.takedowns = (corpus, TakenDrops::default());
         }
-        let known = &mut self.changes.takedowns.1;
-        drops.drain(..known.iter().zip(&drops).take_while(|(known, found)| known == found).count());
-        drops.retain(|it| !known.contains(it));
-        if !drops.is_empty() {
-            known.extend(drops);
+        if self.changes.takedowns.1.take_in(drops) {
             self.review_changes_again();
         }
     }
@@ -68,9 +67,9 @@ impl Council {
             && !self.changes.has_only_takedowns
     }
 
-    fn takedowns_of(&self, spec: &JobSpec) -> &[SampleSet] {
+    fn takedowns_of(&self, spec: &JobSpec) -> Vec<SampleSet> {
         let (corpus, drops) = &self.changes.takedowns;
-        if *corpus == spec.corpus { drops } else { &[] }
+        if *corpus == spec.corpus { drops.in_job(spec) } else { Vec::new() }
     }
 
     /// Takes in the changes of a record that a master has made.
@@ -128,7 +127,7 @@ impl Council {
         if self.changes.basis.as_ref() != Some(&basis) {
             let own = self.latest().map(|it| &it.payload.spec).or(to_found);
             let has_only_takedowns = own.is_some_and(|own| {
-                let down = SampleSet::union(self.takedowns_of(own));
+                let down = SampleSet::union(&self.takedowns_of(own));
                 own.additions().is_empty()
                     && own.removals().iter().flat_map(|it| it.samples.iter()).all(|&id| down.has(id))
             });
@@ -177,7 +176,8 @@ impl Council {
         let all = kept.fold(all, |all, more| unite(all, more, true).adding_no_earlier_than(more));
         let release = self.latest().and_then(|it| it.payload.release.as_ref());
         let from_epoch = release.map_or(own.epoch_offset(), |it| it.epoch.saturating_add(1));
-        all.with_takedowns(self.takedowns_of(own), from_epoch)
+        let takedowns = self.takedowns_of(&all);
+        all.with_takedowns(&takedowns, from_epoch)
     }
 
     /// What the files have of a job whose record has this name. One that has none may be about to get this master's.

@@ -31,6 +31,51 @@ pub struct Removal {
     pub samples: SampleSet,
 }
 
+/// What a manifest's takedowns drop from a job. Each has a drop for each manifest in which it has samples.
+#[derive(Clone, Default)]
+pub struct TakenDrops {
+    /// From the manifest or view that the job began with.
+    pub first: Vec<SampleSet>,
+    /// From the added sources with these digests, by the ids in their own manifests.
+    pub added: Vec<([u8; 32], Vec<SampleSet>)>,
+}
+
+impl TakenDrops {
+    pub fn is_empty(&self) -> bool {
+        self.first.is_empty() && self.added.iter().all(|it| it.1.is_empty())
+    }
+
+    /// Takes in the drops that it lacks. Returns whether there were any.
+    pub fn take_in(&mut self, more: Self) -> bool {
+        let extend = |known: &mut Vec<SampleSet>, mut drops: Vec<SampleSet>| {
+            drops.drain(..known.iter().zip(&drops).take_while(|(known, found)| known == found).count());
+            drops.retain(|it| !known.contains(it));
+            known.extend_from_slice(&drops);
+            !drops.is_empty()
+        };
+        let mut has_grown = extend(&mut self.first, more.first);
+        for (digest, drops) in more.added {
+            let at = self.added.iter().position(|it| it.0 == digest).unwrap_or(self.added.len());
+            self.added.extend((at == self.added.len()).then_some((digest, Vec::new())));
+            has_grown |= extend(&mut self.added[at].1, drops);
+        }
+        has_grown
+    }
+
+    /// By the ids that the samples have in a job with these settings.
+    pub fn in_job(&self, spec: &JobSpec) -> Vec<SampleSet> {
+        let added = || spec.grid.iter().flat_map(GridSpec::added);
+        let mut first_id = spec.sizes.samples() - added().map(|it| it.0.samples).sum::<u64>();
+        let mut all = self.first.clone();
+        for (source, addition) in added() {
+            let drops = self.added.iter().filter(|it| it.0 == addition.digest).flat_map(|it| &it.1);
+            all.extend(drops.map(|it| it.iter().map(|id| SampleId(first_id + id.0)).collect()));
+            first_id += source.samples;
+        }
+        all
+    }
+}
+
 /// What an operator asks for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CorpusChange {

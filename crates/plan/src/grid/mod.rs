@@ -36,7 +36,7 @@ use std::ops::Range;
 use self::choice::{Copies, Reading, share_disk};
 pub use self::{
     band::{Band, Braids},
-    changes::{Addition, CorpusChange, OrderKey, Removal},
+    changes::{Addition, CorpusChange, OrderKey, Removal, TakenDrops},
     dealing::Dealing,
     drops::DroppedCells,
     lot::{Arrangement, Content, Lot, Whereabouts},

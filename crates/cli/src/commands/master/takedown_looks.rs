@@ -1,6 +1,7 @@
 //! Runs a master's looks for takedowns. Urgent and routine ones each have a thread, so that neither waits for the other.
 
 use std::{
+    slice,
     sync::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, Sender},
@@ -12,7 +13,7 @@ use std::{
 use reshuffle_corpus::{CorpusError, Manifest};
 use reshuffle_master::{Look, LookFailure, LookStage, Master};
 use reshuffle_node::Time;
-use reshuffle_plan::grid::SampleSet;
+use reshuffle_plan::grid::{Addition, SampleSet, TakenDrops};
 use reshuffle_program::{
     pinning::{Lookout, ManifestPlace},
     takedowns::Takedowns,
@@ -21,7 +22,7 @@ use reshuffle_program::{
 /// Only a full reading notices files that have gone, or a gap among them.
 const READ_ALL_EVERY: Duration = Duration::from_secs(60);
 
-type Outcome = Result<Vec<SampleSet>, LookFailure>;
+type Outcome = Result<TakenDrops, LookFailure>;
 
 pub struct TakedownLooks {
     urgent: Sender<Look>,
@@ -84,10 +85,11 @@ struct Shared {
 
 #[derive(Clone)]
 struct Reading {
-    of: (String, [u8; 32]),
+    of: (String, [u8; 32], Vec<Addition>),
     at: Instant,
     version: u64,
     next_files: Vec<ManifestPlace>,
+    next_witnesses: Vec<ManifestPlace>,
     outcome: Outcome,
 }
 
@@ -110,9 +112,14 @@ impl Shared {
             {
                 return Ok(drops.clone());
             }
-            // S3 denies a missing object to keys that may not list. To tell that from keys that have lapsed takes
-            // many requests, which are left to the routine looks.
-            (Err(error), Some(last)) if error.is_denied() && !look.is_thorough => {
+            // S3 denies a missing object to keys that may not list. It then denies the witness too, and serves the manifest.
+            // The full proof takes many requests, which are left to the routine looks.
+            (Err(error), Some(last))
+                if error.is_denied()
+                    && !look.is_thorough
+                    && lookout.finds_any(&last.next_witnesses).is_err_and(|it| it.is_denied())
+                    && lookout.finds_any(slice::from_ref(&place)).is_ok_and(|is_there| is_there) =>
+            {
                 return last.outcome.clone();
             }
             (Err(error), _) if !error.is_denied() => return Err(LookFailure::Unreachable(error.to_string())),
@@ -122,7 +129,9 @@ impl Shared {
     }
 
     fn last_for(&self, look: &Look) -> Option<Reading> {
-        locked(&self.last).clone().filter(|it| it.of == (look.place.clone(), look.corpus))
+        locked(&self.last)
+            .clone()
+            .filter(|it| it.of == (look.place.clone(), look.corpus, look.additions.clone()))
     }
 
     fn read(&self, look: &Look, place: &ManifestPlace, tell: &dyn Fn(LookStage)) -> Outcome {
@@ -136,7 +145,8 @@ impl Shared {
                 Some(Reading { outcome: Ok(drops), .. }) => Ok(drops),
                 _ => {
                     tell(LookStage::Searching);
-                    self.drops(takedowns, place, look.corpus)
+                    let first = self.drops_of_first(takedowns, place, look.corpus)?;
+                    takedowns.with_added(first, self.own_manifest.as_ref(), &look.additions)
                 }
             });
         let outcome = outcome.map_err(|error| match error.is_transient() || error.is_denied() {
@@ -144,16 +154,17 @@ impl Shared {
             false => LookFailure::Unusable(error.to_string()),
         });
         *locked(&self.last) = Some(Reading {
-            of: (look.place.clone(), look.corpus),
+            of: (look.place.clone(), look.corpus, look.additions.clone()),
             at: Instant::now(),
             version: takedowns.version(),
             next_files: takedowns.next_files(),
+            next_witnesses: takedowns.next_witnesses(),
             outcome: outcome.clone(),
         });
         outcome
     }
 
-    fn drops(
+    fn drops_of_first(
         &self,
         takedowns: &Takedowns,
         place: &ManifestPlace,
