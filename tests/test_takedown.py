@@ -107,6 +107,7 @@ def test_what_is_refused_changes_nothing(store, tmp_path, folder, samples, listi
         (manifest, [keys[0], "typo", "other"], 'no training sample "typo" (line 2), nor 1 more'),
         (manifest, ["class0/0.bin"], "no training sample"),
         (manifest, [], "has no keys"),
+        (manifest, [f"{keys[0]}\tweb", f"{keys[1]}\t{keys[2]}"], "after a tab in line 2"),
         (manifest, map(str, range(1_000_001)), "over the 1000000 keys"),
         (f"{manifest}.view-few", keys[:1], "is a view"),
         (f"{manifest}-typo", keys[:1], "job-typo"),

@@ -13,6 +13,7 @@ import reshuffle
 from cluster import PATIENCE_S, output_of, write_corpus
 from open_bugs import bug_shows
 from recipes import TRAINER, command, launch, read, refusal
+from reshuffle.torch import Dataset
 from test_corpus_changes import under
 from test_takedown import listing, path, samples, store, take_down, takedown_files, url, visible  # noqa: F401
 from test_takedown_jobs import keys_of
@@ -190,6 +191,8 @@ def test_keys_that_see_only_the_change_files_learn_that_they_miss_one(
 
 def test_keys_for_the_manifest_alone_are_warned(store, folder, samples, url):
     allow(store)
+    with pytest.warns(UserWarning, match="as if .* had no takedowns"):
+        assert visible(folder, url) == set(samples)
     done = command("bench", "--corpus", folder, "--manifest", url, "--workers", 1, "--epochs", 1)
     assert (done.returncode, "as if" in done.stderr) == (0, True), done.stderr
 
@@ -218,6 +221,19 @@ def test_one_denial_before_a_release_hides_no_takedown(up, store, folder, sample
     store.interfere = deny
     take_down(store.root / "job", keys[:2])
     assert keys_of(job, 1) == set(keys[2:]) or "goes on without any new takedowns" in job.log.read_text()
+
+
+def test_a_drop_ignores_no_key_after_a_tab(up, folder, samples, path, listing):
+    job, (first, second, *_) = up(1, "--manifest", path, "--readers", 2, corpus=folder), samples
+    assert "after a tab" in refusal("corpus", job.run, "drop", "--keys", listing([f"{first}\t{second}"]))
+    job.command("corpus", "drop", "--keys", listing([f"{first}\tweb"]))
+    assert keys_of(job, 0) == set(samples) - {first}
+
+
+def test_a_private_jobs_refusal_names_the_users_manifest(folder, samples, path, take_down):
+    take_down(path, list(samples)[:1])
+    with pytest.raises(reshuffle.Error, match=f"--manifest {path} --block"):
+        Dataset(corpus=folder, flags=["--manifest", path], tail="uneven").set_epoch(0)
 
 
 def test_a_takedown_that_cannot_be_reported_is_confirmed(folder, samples, path, listing):

@@ -31,6 +31,8 @@ const LOOK_HOLDS_FOR: Duration = ms(30_000);
 pub struct Look {
     /// The manifest beside which they lie.
     pub place: String,
+    /// The manifest that the user has given, if that place has only a copy. The shell fills it in.
+    pub original: Option<String>,
     /// The digest of the job's manifest or view.
     pub corpus: [u8; 32],
     /// The sources that the job has added, which may have the same bytes.
@@ -116,7 +118,15 @@ impl Master {
         }
         watch.looks_begun += 1;
         let (is_thorough, number) = (!is_urgent || watch.is_awaited, watch.looks_begun);
-        Some(Look { place, corpus, additions: self.known_additions().into(), is_urgent, is_thorough, number })
+        Some(Look {
+            place,
+            original: None,
+            corpus,
+            additions: self.known_additions().into(),
+            is_urgent,
+            is_thorough,
+            number,
+        })
     }
 
     pub fn note_stage_of(&mut self, look: &Look, stage: LookStage) {
@@ -146,7 +156,7 @@ impl Master {
         }
         let count = SampleSet::union(&drops.first).len();
         if self.spec().is_some_and(|it| it.grid.is_none() && it.corpus == look.corpus) && count > 0 {
-            self.watch.refusal = Some(needs_readers(count, &look.place));
+            self.watch.refusal = Some(needs_readers(count, look.original.as_ref().unwrap_or(&look.place)));
         } else if self.leaves_its_manifest() && !drops.is_empty() {
             self.watch.refusal = Some(format!(
                 "samples of this job are taken down from {0}, and this launch would not heed that; give --manifest {0}",

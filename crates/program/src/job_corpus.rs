@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeSet, fs::File, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{
-    Adding, CorpusError, IndexOptions, JobSource, Location, Manifest, NewFiles, key_under, locate,
+    Adding, CorpusError, IndexOptions, JobSource, KeyList, Location, Manifest, NewFiles, key_under, locate,
+    quoted,
 };
 use reshuffle_plan::{JobSpec, Label, SampleId, grid::Addition};
 use reshuffle_vetting::Verdicts;
@@ -259,6 +260,21 @@ impl JobManifests {
                 manifest.label(own_id).map(|own| Label { sample, key: key_under(name, &own.key), ..own })
             }
         }
+    }
+
+    /// Fails if one of these words, which follow tabs in the list, is a key. It would be ignored, as a source is.
+    pub fn rule_out_keys_after_tabs(&self, list: &KeyList, words: Vec<(Vec<u8>, u64)>) -> Result<()> {
+        let (words, lines): (Vec<_>, Vec<_>) = words.into_iter().unzip();
+        let found = if words.is_empty() { Vec::new() } else { self.find_keys(&words)? };
+        let keys = found.iter().zip(lines.iter().zip(&words)).filter(|it| it.0.is_some());
+        let Some((&line, key)) = keys.map(|it| it.1).min() else { return Ok(()) };
+        bail!(
+            "{} has the key {} after a tab in {}, where a source would be, so nothing has changed; write one key on \
+             each line",
+            list.name(),
+            quoted(key),
+            list.place(line)
+        )
     }
 
     /// The training sample that has each key, if any. It reads only the sources that the keys name.

@@ -47,11 +47,14 @@ impl Kind for Takedown {
 pub struct Refused(pub String);
 
 pub struct Takedowns {
+    /// As the user has given it.
     manifest: ManifestPlace,
     /// Where any links lead.
     home: ManifestPlace,
     /// Beside each link on the way to the manifest, since it may be pointed at another, and last beside the manifest itself.
     places: Vec<ChangeFiles<Takedown>>,
+    /// What [`Self::read_if_allowed`] has warned of.
+    pub warning: Option<String>,
 }
 
 impl Takedowns {
@@ -66,9 +69,14 @@ impl Takedowns {
         };
         let names = original.iter().chain([manifest]).flat_map(ManifestPlace::through_links);
         let places = names.map(ChangeFiles::beside).collect();
-        let home =
-            original.as_ref().unwrap_or(manifest).through_links().pop().expect("a manifest has a place");
-        Self { manifest: manifest.clone(), home, places }
+        let manifest = original.unwrap_or_else(|| manifest.clone());
+        let home = manifest.through_links().pop().expect("a manifest has a place");
+        Self { manifest, home, places, warning: None }
+    }
+
+    /// The `--manifest` that the user has given.
+    pub fn manifest(&self) -> &ManifestPlace {
+        &self.manifest
     }
 
     pub fn read(manifest: &ManifestPlace) -> Result<Self, CorpusError> {
@@ -82,7 +90,8 @@ impl Takedowns {
         let mut takedowns = Self::beside(manifest);
         match takedowns.catch_up() {
             Err(error) if error.awaits_other_keys() && takedowns.is_empty() && takedowns.is_hidden() => {
-                logging::warning(&format!("going on as if {manifest} had no takedowns: {error}"));
+                let line = format!("going on as if {manifest} had no takedowns: {error}");
+                logging::warning(takedowns.warning.insert(line));
             }
             outcome => outcome?,
         }
@@ -221,7 +230,8 @@ impl Takedowns {
             Err(error) if error.awaits_other_keys() => Ok(Err(error)),
             outcome => outcome.map(Ok),
         };
-        let drops = outlasting_outages(|| false, read)??.drops(manifest)?;
+        let takedowns = outlasting_outages(|| false, read)??;
+        let (drops, place) = (takedowns.drops(manifest)?, &takedowns.manifest);
         let count = SampleSet::union(&drops).len();
         ensure!(has_readers || count == 0, reshuffle_master::needs_readers(count, &place.to_string()));
         ensure!(

@@ -249,7 +249,12 @@ impl Args {
     }
 
     fn drop(&self, job: &Job, path: &Path) -> Result<(Epoch, String)> {
-        let listed = KeyList::open("--keys", path)?.keys()?;
+        let (mut list, mut listed) = (KeyList::open("--keys", path)?, Vec::new());
+        let after_tabs = list.read_without_sources(|it| {
+            listed.push(it.key.to_vec());
+            Ok(())
+        })?;
+        job.manifests.rule_out_keys_after_tabs(&list, after_tabs)?;
         let found = job.manifests.find_keys(&listed)?;
         if let Some((unknown, _)) = listed.iter().zip(&found).find(|(_, id)| id.is_none()) {
             bail!("the job trains on no sample {}, so nothing was dropped; correct --keys", quoted(unknown));

@@ -37,9 +37,12 @@ pub fn run(Args { manifest: place, keys }: Args) -> Result<()> {
              jobs' --manifest. A job that has none takes `reshuffle corpus RUN drop`"
         )));
     }
-    let listed = distinct_keys(&mut list)?;
+    let mut listed = HashMap::new();
+    let after_tabs = read_distinct_keys(&mut list, &mut listed)?;
     let whole = place.check_kind(None, place.open_privately()?)?;
-    let samples = find(&whole, listed, &list)?;
+    let manifests = JobManifests::new(whole.clone(), None, None);
+    manifests.rule_out_keys_after_tabs(&list, after_tabs)?;
+    let samples = find(&manifests, listed, &list)?;
     let mut takedowns = Takedowns::read(&place)?;
     check_copies(&whole, &takedowns.other_copies(&whole, &samples)?, &list)?;
     let new = takedowns.add(&whole, &samples).map_err(|error| match error.is::<Refused>() {
@@ -90,22 +93,25 @@ fn is_a_working_copy(path: &Path) -> bool {
 }
 
 /// Each with the first line or row that has it. It stops at the cap, so that no list can fill the memory.
-fn distinct_keys(list: &mut KeyList) -> Result<HashMap<Vec<u8>, u64>, CorpusError> {
-    let (mut keys, name) = (HashMap::new(), list.name());
-    list.read(|listed| {
+/// Returns what follows tabs.
+fn read_distinct_keys(
+    list: &mut KeyList,
+    keys: &mut HashMap<Vec<u8>, u64>,
+) -> Result<Vec<(Vec<u8>, u64)>, CorpusError> {
+    let name = list.name();
+    list.read_without_sources(|listed| {
         keys.entry(listed.key.into()).or_insert(listed.at);
         if keys.len() <= MOST_KEYS {
             return Ok(());
         }
         let problem = format!("has over the {MOST_KEYS} keys that a manifest's takedowns may have");
         Err(CorpusError::unusable(name.clone(), problem, BEYOND_THE_CAP))
-    })?;
-    Ok(keys)
+    })
 }
 
-fn find(whole: &Manifest, listed: HashMap<Vec<u8>, u64>, list: &KeyList) -> Result<SampleSet> {
+fn find(manifests: &JobManifests, listed: HashMap<Vec<u8>, u64>, list: &KeyList) -> Result<SampleSet> {
     let (keys, places): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
-    let found = JobManifests::new(whole.clone(), None, None).find_keys(&keys)?;
+    let found = manifests.find_keys(&keys)?;
     let unknown = Vec::from_iter((0..keys.len()).filter(|&at| found[at].is_none()));
     if let Some(&first) = unknown.iter().min_by_key(|&&at| places[at]) {
         let more =

@@ -6,11 +6,15 @@ mod tests;
 mod text;
 
 use std::{
+    collections::HashMap,
     fs, io,
     path::{Path, PathBuf},
 };
 
 use crate::{CorpusError, error::shown, key::quoted};
+
+/// Of those that follow tabs. It bounds the memory for a list with a score in each line.
+const MOST_WORDS: usize = 1_000_000;
 
 /// A file of keys, which is read from its start to its end and is never held in memory.
 pub struct KeyList {
@@ -89,14 +93,22 @@ impl KeyList {
         }
     }
 
-    /// All keys at once, without their sources.
-    pub fn keys(mut self) -> Result<Vec<Vec<u8>>, CorpusError> {
-        let mut keys = Vec::new();
+    /// As [`Self::read`], for a command that ignores sources. Returns the distinct words that follow a tab, each with
+    /// its first line, since the writer may have meant them as keys.
+    pub fn read_without_sources(
+        &mut self,
+        mut take: impl FnMut(Listed) -> Result<(), CorpusError>,
+    ) -> Result<Vec<(Vec<u8>, u64)>, CorpusError> {
+        let mut words = HashMap::new();
+        self.reads_sources = !self.is_parquet;
         self.read(|listed| {
-            keys.push(listed.key.into());
-            Ok(())
+            let after_tabs = listed.source.iter().flat_map(|it| it.split(|&byte| byte == b'\t'));
+            for word in after_tabs.take(MOST_WORDS.saturating_sub(words.len())) {
+                words.entry(word.to_vec()).or_insert(listed.at);
+            }
+            take(listed)
         })?;
-        Ok(keys)
+        Ok(words.into_iter().collect())
     }
 
     /// Such as "line 7".

@@ -46,7 +46,9 @@ impl TakedownLooks {
                 (shared.clone(), report.clone(), wake.clone(), tracing::Span::current());
             thread::spawn(move || {
                 let (_span, mut lookout) = (span.enter(), Lookout::default());
-                for look in to_do {
+                for mut look in to_do {
+                    let place = ManifestPlace::recorded_as(&look.place);
+                    look.original = place.map(|it| Takedowns::beside(&it).manifest().to_string());
                     let tell = |outcome| {
                         _ = report.send((look.clone(), outcome));
                         wake();
