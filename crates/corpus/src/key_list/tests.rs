@@ -3,7 +3,13 @@ use super::*;
 fn keys_in(text: &[u8]) -> Result<Vec<Vec<u8>>, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     fs::write(&file, text).unwrap();
-    KeyList::open("--keys", file.path()).and_then(KeyList::keys).map_err(|error| error.to_string())
+    let mut keys = Vec::new();
+    let take = |listed: super::Listed| {
+        keys.push(listed.key.to_vec());
+        Ok(())
+    };
+    let read = KeyList::open("--keys", file.path()).and_then(|mut list| list.read(take));
+    read.map(|()| keys).map_err(|error| error.to_string())
 }
 
 #[test]
