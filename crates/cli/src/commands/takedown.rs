@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     fs,
-    io::{Write, stdout},
+    io::{BufWriter, Write, stdout},
     path::{Path, PathBuf},
 };
 
@@ -12,6 +12,7 @@ use reshuffle_corpus::{CorpusError, KeyList, Manifest, manifest_cache, quoted};
 use reshuffle_plan::grid::SampleSet;
 use reshuffle_program::{
     job_corpus::JobManifests,
+    logging,
     pinning::ManifestPlace,
     takedowns::{BEYOND_THE_CAP, MOST_KEYS, Refused, Takedowns},
 };
@@ -36,17 +37,50 @@ pub fn run(Args { manifest: place, keys }: Args) -> Result<()> {
              jobs' --manifest. A job that has none takes `reshuffle corpus RUN drop`"
         )));
     }
-    let listed = distinct_keys(&mut list)?;
+    let mut listed = HashMap::new();
+    let after_tabs = read_distinct_keys(&mut list, &mut listed)?;
     let whole = place.check_kind(None, place.open_privately()?)?;
-    let samples = find(&whole, listed, &list)?;
+    let manifests = JobManifests::new(whole.clone(), None, None);
+    manifests.rule_out_keys_after_tabs(&list, after_tabs)?;
+    let samples = find(&manifests, listed, &list)?;
     let mut takedowns = Takedowns::read(&place)?;
+    check_copies(&whole, &takedowns.other_copies(&whole, &samples)?, &list)?;
     let new = takedowns.add(&whole, &samples).map_err(|error| match error.is::<Refused>() {
         true => error,
         false => Unconfirmed(format!("{error:#}")).into(),
     })?;
     let earlier = samples.len() - new;
     let earlier = if earlier == 0 { String::new() } else { format!("; {earlier} were down already") };
-    Ok(writeln!(stdout(), "took down {new} samples of {place}{earlier}")?)
+    // The takedown is kept, whether or not that can be said.
+    _ = writeln!(stdout(), "took down {new} samples of {place}{earlier}");
+    Ok(())
+}
+
+/// A takedown binds bytes, so its list must name every training sample that has them. Prints those that it lacks.
+fn check_copies(whole: &Manifest, copies: &SampleSet, list: &KeyList) -> Result<()> {
+    let (training, held_out) = copies.split_at(copies.partition_point(|it| it.0 < whole.sizes().samples()));
+    let key = |&id| whole.label(id).map(|it| quoted(&it.key));
+    if let Some(first) = training.first() {
+        let mut out = BufWriter::new(stdout());
+        for copy in training.iter().take(MOST_KEYS) {
+            _ = writeln!(out, "{}", key(copy)?);
+        }
+        bail!(Refused(format!(
+            "{} other samples have the same bytes, such as {}, and a takedown binds bytes; add the keys on standard \
+             output to {}. To keep those samples, {BEYOND_THE_CAP}",
+            training.len(),
+            key(first)?,
+            list.name()
+        )));
+    }
+    if let Some(first) = held_out.first() {
+        logging::warning(&format!(
+            "the validation split keeps {} samples with the same bytes, such as {}",
+            held_out.len(),
+            key(first)?
+        ));
+    }
+    Ok(())
 }
 
 /// Whether reshuffle has put the manifest there for its own use: in the cache, or in the folder of `up` or `run`.
@@ -59,22 +93,25 @@ fn is_a_working_copy(path: &Path) -> bool {
 }
 
 /// Each with the first line or row that has it. It stops at the cap, so that no list can fill the memory.
-fn distinct_keys(list: &mut KeyList) -> Result<HashMap<Vec<u8>, u64>, CorpusError> {
-    let (mut keys, name) = (HashMap::new(), list.name());
-    list.read(|listed| {
+/// Returns what follows tabs.
+fn read_distinct_keys(
+    list: &mut KeyList,
+    keys: &mut HashMap<Vec<u8>, u64>,
+) -> Result<Vec<(Vec<u8>, u64)>, CorpusError> {
+    let name = list.name();
+    list.read_without_sources(|listed| {
         keys.entry(listed.key.into()).or_insert(listed.at);
         if keys.len() <= MOST_KEYS {
             return Ok(());
         }
         let problem = format!("has over the {MOST_KEYS} keys that a manifest's takedowns may have");
         Err(CorpusError::unusable(name.clone(), problem, BEYOND_THE_CAP))
-    })?;
-    Ok(keys)
+    })
 }
 
-fn find(whole: &Manifest, listed: HashMap<Vec<u8>, u64>, list: &KeyList) -> Result<SampleSet> {
+fn find(manifests: &JobManifests, listed: HashMap<Vec<u8>, u64>, list: &KeyList) -> Result<SampleSet> {
     let (keys, places): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
-    let found = JobManifests::new(whole.clone(), None, None).find_keys(&keys)?;
+    let found = manifests.find_keys(&keys)?;
     let unknown = Vec::from_iter((0..keys.len()).filter(|&at| found[at].is_none()));
     if let Some(&first) = unknown.iter().min_by_key(|&&at| places[at]) {
         let more =
