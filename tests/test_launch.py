@@ -940,3 +940,13 @@ def test_with_no_etcd_a_launch_that_cannot_reach_an_earlier_one_is_not_disturbed
     later = network.launch("de") if form == "new machines" else network.launch("cd", "--replace")
     for machines, epoch in [(later, 1), (list(left.values()), 1), (later, 2)]:
         train(machines, epoch, corpus)
+
+
+def test_slice_finds_the_only_master_of_a_job_that_once_had_two(site, corpus):
+    flags = ["--job", "j", "--readers", 4]
+    run_an_epoch(site, corpus, "ab", *flags, "--masters", 2)
+    site.new_port()
+    [only] = job = site.launch("a", *flags)
+    train(job, 0, corpus)
+    line = ["reshuffle", "slice", only.dir / "j", "--epoch", "0", "--worker", "w0"]
+    assert sorted(map(json.loads, subprocess.check_output(line).splitlines())) == sorted(corpus)

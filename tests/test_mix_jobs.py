@@ -73,7 +73,7 @@ def assert_no_early_repeat(epochs, samples):
 def test_a_relaunch_changes_the_mix_of_an_epoch_that_was_released(tmp_path, line, samples, more):
     with Cluster(None, tmp_path / "run", 2, *line, *more, *FIRST) as job:
         before = [read(job, epoch, samples) for epoch in range(3)]
-        assert "75.0% of samples" in job.log.read_text()
+        assert "75.6% of samples" in job.log.read_text()
     with Cluster(None, tmp_path / "run", 2, *line, *more, *THEN, *FIRST) as job:
         after = before[:2] + [read(job, epoch, samples) for epoch in range(2, 5)]
         rows = [(epoch, rows) for epoch, _, rows in job.connect("w0").job().mixes]
@@ -186,9 +186,16 @@ def test_plan_gives_each_sources_share_of_the_bytes_and_its_passes(line, samples
     assert (first["last_epoch"], then["first_epoch"], then["last_epoch"]) == (1, 2, None)
     assert [it["passes_after"] for it in first["sources"] if it["name"] == "code"] == [1.0]
     math = next(it for it in then["sources"] if it["name"] == "math")
-    assert (math["sample_share"], math["passes_an_epoch"]) == (0.5, 0.6)
+    assert (round(math["sample_share"], 4), math["passes_an_epoch"]) == (0.4896, 0.6)
     assert math["byte_share"] == pytest.approx(0.8, abs=0.03)
     assert "0.60 passes an epoch" in output_of(*plan)
+
+
+def test_plan_counts_no_hole_in_a_share():
+    line = [f"--source={name}=synthetic:samples={count},size=100" for name, count in [("a", 640), ("b", 80)]]
+    printed = output_of("plan", "--workers", 2, *line, "--readers", 64, "--epoch-samples", 256, "--mix", "a=1,b=1")
+    assert "b  38.5% of samples" in printed
+    assert "18.8% of those places are holes" in printed
 
 
 def test_bench_checks_the_slices_of_each_mix(line):

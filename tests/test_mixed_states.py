@@ -273,6 +273,60 @@ def test_loaders_that_would_lose_samples_in_every_epoch_are_refused(launch):
         Stream(padding)
 
 
+def test_drop_last_is_refused_under_every_tail(launch):
+    for tail, size in ("uneven", 12), ("uneven", 8), ("pad", 8):
+        (dataset := launch(FIRST, tail=tail)).set_epoch(0)
+        with pytest.raises(ValueError, match="drop_last=True would leave out"):
+            next(iter(DataLoader(dataset, size, drop_last=True)))
+    with pytest.raises(ValueError, match="drop_last=True would leave out"):
+        EpochLoader(DataLoader(dataset, 8, drop_last=True))
+
+
+def test_another_global_batch_in_mid_epoch_leaves_nothing_out(launch):
+    first = ByEpochLoader(launch(FIRST, tail="drop"), has_sampler=True)
+    batches = first.batches()
+    next(batches)
+    state, rest = first.state_dict(), list(chain(*islice(batches, 3)))
+    dataset = launch(FIRST, tail="drop")
+    larger = EpochLoader(DataLoader(dataset, batch_sampler=dataset.batch_sampler(16)))
+    larger.load_state_dict(state)
+    larger.set_epoch(0)
+    assert list(chain(*larger)) == rest + rest[16:]
+    assert dataset.repeated_keys == rest[16:]
+
+
+def test_a_checkpoint_needs_only_the_additions_that_it_has_read(start, launch, folder):
+    (folder / "new").mkdir()
+    for number in range(8):
+        (folder / "new" / str(number)).write_text(f"new {number}")
+
+    def loader_at(cluster):
+        return ByEpochLoader(Dataset(cluster.socket("w0"), tail="pad", timeout=PATIENCE_S))
+
+    with start(FIRST) as cluster:
+        cluster.epoch(0)
+        cluster.command("corpus", "add", f"new={folder / 'new'}")
+    with start(FIRST, "web=1,math=0,new=1@1ep") as cluster:
+        (trunk := loader_at(cluster)).loader.set_epoch(0)
+        states = [trunk.state_dict() for _ in islice(trunk.batches(), 5)]
+    (resumed := ByEpochLoader(launch(FIRST, f"{FIRST}@1ep"))).load_state_dict(states[3])
+    assert len(next(resumed.batches())) == 8
+    with refused("would change epoch 1", 2):
+        resumed.load_state_dict(states[4])
+
+
+def test_a_mix_whose_samples_were_all_dropped_raises(start, tmp_path):
+    (keys := tmp_path / "keys").write_text("".join(f"math/{it}\n" for it in range(40)))
+    with start("web=1,math=0", "web=0,math=1@1ep", "web=1,math=0@3ep", "web=0,math=1@4ep") as cluster:
+        cluster.epoch(0)
+        cluster.command("corpus", "drop", "--keys", keys)
+        dataset = Dataset(cluster.socket("w0"), tail="uneven", timeout=PATIENCE_S)
+        stream = iter(Stream(dataset, laggards="skip"))
+        assert len(list(islice(stream, 64))) == 64
+        with pytest.raises(reshuffle.Error, match=r"epochs 4 to 19 have no sample.* at @4ep"):
+            next(stream)
+
+
 def test_frameworks_need_max_steps(launch, tmp_path):
     import lightning
     from transformers import TrainingArguments

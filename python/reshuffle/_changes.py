@@ -60,6 +60,11 @@ class Changes(NamedTuple):
         except (TypeError, ValueError) as error:
             raise StateMismatch(f"the state is damaged ({error!r}); load an earlier one") from error
 
+    def read_within(self, epochs: int) -> "Changes":
+        """Without the additions that none of the first so many epochs reads."""
+        read = tuple(it for it in self.additions if it.epoch < epochs)
+        return self._replace(samples=self.dropped + sum(it.samples for it in read), additions=read)
+
     def by_source(self) -> Counter[int]:
         return sum((Counter({it.source: it.samples}) for it in self.additions), Counter[int]())
 
@@ -71,6 +76,8 @@ class ChangeWatch:
     """The launch's mixes, as last heard."""
     # The mixes that the next slice must go on from, and how many epochs have been begun under them.
     _followed, _begun = Schedule(), 0
+    # How many epochs a loaded state with mixes had begun. Only the launch says what later ones read.
+    _loaded_epochs: int | None = None
 
     def __init__(self) -> None:
         self.loaded = ""
@@ -88,11 +95,14 @@ class ChangeWatch:
         """
         Changes.parse(stamp)
         self._followed, self._begun = mixes_in(stamp), begun
+        self._loaded_epochs = begun if self._followed.mixes else None
         self.loaded = self._unchecked = without_mixes(stamp)
 
     def check(self, part: Slice) -> None:
         native = part._native
         saved, own = Changes.parse(self._unchecked), Changes.parse(native.stamp)
+        if self._loaded_epochs is not None:
+            saved = saved.read_within(self._loaded_epochs)
         may_have_drops = saved.dropped < own.dropped and native.has_dropped_all(list(saved.witnesses))
         has_drops = _make_up(native.drops, saved) or (
             may_have_drops and len(saved.witnesses) == saved.dropped

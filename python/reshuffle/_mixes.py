@@ -7,11 +7,14 @@ all of its mixes, and the trainer compares them. See journal/mixes-in-a-state.md
 import json
 import shlex
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from reshuffle._slice import Slice
 from reshuffle._worker import Job
-from reshuffle.errors import StateMismatch
+from reshuffle.errors import Error, StateMismatch
+
+# A source that has lost most of its samples may leave a few short epochs empty by chance.
+MOST_EMPTY_EPOCHS = 16
 
 
 class Mix(NamedTuple):
@@ -94,12 +97,20 @@ class Schedule(NamedTuple):
                 "epoch would leave samples out, repeat some, or end in a short batch; choose one that does"
             )
 
-    def check_batch_size(self, tail: str, batch_size: int | None = None, ranks: int = 1) -> None:
+    def check_batch_size(
+        self, tail: str, batch_size: int | None = None, ranks: int = 1, *, drops_last: bool = False
+    ) -> None:
         """For batches that do not come from the dataset's batch sampler."""
         if self.mixes and tail == "drop":
             raise ValueError(
                 'under --mix, tail="drop" with a batch_size would leave samples out of every epoch. Use '
                 'tail="pad", or give the DataLoader batch_sampler=dataset.batch_sampler(global_batch=N)'
+            )
+        # Holes, or a resume with another batch size, can make the last batch short whatever its size is.
+        if self.mixes and drops_last:
+            raise ValueError(
+                "under --mix, drop_last=True would leave out each short batch that ends an epoch, and the "
+                'next epoch does not bring those samples again. Remove it; tail="pad" keeps batches full'
             )
         if batch_size and tail == "pad":
             self.check_global_batch(batch_size * ranks)
@@ -109,4 +120,35 @@ class Schedule(NamedTuple):
             raise ValueError(
                 f"under --mix an epoch is only {self.epoch_samples} samples, and no pass over the corpus, so "
                 f"a count of epochs does not say how long to train; give max_steps to {owner}"
+            )
+
+    def check_lightning(self, trainer: Any, batches: int) -> None:
+        """For epochs of so many batches. A trial that ends within `limit_train_batches` loses nothing."""
+        self.check_max_steps(trainer.max_steps, "Lightning's Trainer")
+        limit = trainer.limit_train_batches
+        most = limit if isinstance(limit, int) else max(int(batches * limit), 1)
+        if self.mixes and most < min(batches, trainer.max_steps * trainer.accumulate_grad_batches):
+            raise ValueError(
+                f"under --mix, limit_train_batches={limit} would leave out the rest of every epoch, and the "
+                "next does not bring those samples again. Remove it, and lower --epoch-samples instead"
+            )
+
+
+class EmptyEpochs:
+    """Raises once so many epochs in a row have had no sample, since a loop that counts steps would spin."""
+
+    def __init__(self) -> None:
+        self._epochs = range(0)
+
+    def note(self, part: Slice) -> None:
+        table, epoch = part._table, part.epoch
+        if not (table and table.all_holes >= table.steps.stop * table.job_readers):
+            self._epochs = range(0)
+        elif epoch not in self._epochs:
+            self._epochs = range(self._epochs.start if epoch - 1 in self._epochs else epoch, epoch + 1)
+        if len(self._epochs) >= MOST_EMPTY_EPOCHS and (schedule := Schedule.of_slice(part)).mixes:
+            raise Error(
+                f"epochs {self._epochs[0]} to {self._epochs[-1]} have no sample on any machine, since those "
+                f"that `--mix {schedule.mix_in(epoch).value}` reads have been dropped or taken down. Launch "
+                f"with a mix of other sources at @{max(self._epochs[0], 1)}ep"
             )

@@ -187,7 +187,8 @@ impl RunArgument {
                 == (known.spec.as_ref().map(JobSpec::id), known.run)
                 && (other.launch, other.term, other.leads) > (known.launch, known.term, known.leads)
         };
-        if self.has_outlived(&known).unwrap_or(false)
+        // The listed masters may be an earlier launch's, if the present one has only this folder's.
+        if (self.has_outlived(&known).unwrap_or(false) || self.may_be_outdated(&known))
             && let Ok(Ok(status)) = self.try_to_ask(&ToMaster::AskStatus)
             && is_later(&status)
         {

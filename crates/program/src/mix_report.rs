@@ -8,6 +8,8 @@ use serde::Serialize;
 
 use crate::units::show_bytes;
 
+const LEAST_SHOWN_HOLES: f64 = 0.001;
+
 #[derive(Serialize)]
 pub struct MixReport {
     epoch_samples: u64,
@@ -20,6 +22,8 @@ struct MixFigures {
     /// Absent for the last mix.
     last_epoch: Option<Epoch>,
     epoch_bytes: u64,
+    /// The part of an epoch's places that have no sample, on average.
+    hole_share: f64,
     /// Those that the mix names.
     sources: Vec<SourceFigures>,
 }
@@ -27,6 +31,7 @@ struct MixFigures {
 #[derive(Serialize)]
 struct SourceFigures {
     name: String,
+    /// Of the samples that an epoch really has, so without its holes.
     sample_share: f64,
     byte_share: f64,
     passes_an_epoch: f64,
@@ -42,24 +47,26 @@ impl MixReport {
         let (grid, schedule) = spec.grid.as_ref().zip(spec.schedule())?;
         let paces = Vec::from_iter(grid.sources.iter().map(|source| schedule.pace_of(&source.name)));
         let ends = schedule.mixes().iter().skip(1).map(|(mix, _)| Some(mix.first_epoch())).chain([None]);
-        let mut mixes = Vec::new();
+        let (mut mixes, filled) = (Vec::new(), spec.filled_parts());
         for (((mix, _), end), bytes) in schedule.mixes().iter().zip(ends).zip(spec.bytes_by_mix()) {
             let (first_epoch, epoch_bytes) =
                 (mix.first_epoch(), bytes.iter().copied().fold(0, u64::saturating_add));
-            let mut sources = Vec::new();
-            for ((source, pace), bytes) in grid.sources.iter().zip(&paces).zip(bytes) {
+            let filled_rows = paces.iter().zip(&filled).map(|(pace, it)| f64::from(pace.rows_in(first_epoch)) * it);
+            let (mut sources, all_filled_rows) = (Vec::new(), filled_rows.clone().sum::<f64>());
+            for (((source, pace), bytes), filled_rows) in grid.sources.iter().zip(&paces).zip(bytes).zip(filled_rows) {
                 let (rows, pass_rows) = (f64::from(pace.rows_in(first_epoch)), grid.rows_of(source) as f64);
                 let passes_before = |epoch| pace.rows_before(epoch) as f64 / pass_rows;
                 sources.extend(mix.names().any(|name| name == source.name).then(|| SourceFigures {
                     name: source.name.clone(),
-                    sample_share: rows / f64::from(schedule.steps()),
+                    sample_share: filled_rows / all_filled_rows.max(f64::MIN_POSITIVE),
                     byte_share: bytes as f64 / epoch_bytes.max(1) as f64,
                     passes_an_epoch: rows / pass_rows,
                     passes_before: passes_before(first_epoch),
                     passes_after: end.map(passes_before),
                 }));
             }
-            mixes.push(MixFigures { first_epoch, last_epoch: end.map(|it| it - 1), epoch_bytes, sources });
+            let hole_share = 1.0 - all_filled_rows / f64::from(schedule.steps());
+            mixes.push(MixFigures { first_epoch, last_epoch: end.map(|it| it - 1), epoch_bytes, hole_share, sources });
         }
         Some(Self { epoch_samples: spec.epoch_samples(), mixes })
     }
@@ -89,6 +96,14 @@ impl fmt::Display for MixReport {
                     Some(passes) => write!(f, "{} in all by their end", show_passes(passes))?,
                     None => write!(f, "{} in all before them", show_passes(source.passes_before))?,
                 }
+            }
+            if mix.hole_share >= LEAST_SHOWN_HOLES {
+                write!(
+                    f,
+                    "\n  {:.1}% of those places are holes, which the shares leave out: samples that were dropped, or that \
+                     a source lacks to a multiple of --readers",
+                    100.0 * mix.hole_share
+                )?;
             }
         }
         Ok(())

@@ -58,7 +58,7 @@ class TrainerLoader(FrameworkLoader):
         self, loader: DataLoader[Any], trainer: Trainer, dp_rank: int | None, untrained: int | None
     ) -> None:
         super().__init__(loader, dp_rank, untrained)
-        self.dataset._changes.schedule.check_max_steps(trainer.max_steps, "Lightning's Trainer")
+        self.dataset._changes.schedule.check_lightning(trainer, self._reader.epoch_batches)
         self.trainer, self._course.is_led = trainer, True
         self.has_trained = False
         """Whether a fit has begun since a state was last loaded."""

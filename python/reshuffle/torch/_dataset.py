@@ -31,7 +31,7 @@ from reshuffle import (
 from reshuffle._changes import ChangeWatch, mixes_in
 from reshuffle._checkpoint import MAX_COUNT, at_step
 from reshuffle._corpus_flags import Corpus
-from reshuffle._mixes import Schedule
+from reshuffle._mixes import EmptyEpochs, Schedule
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _mending, _state, _survivors
 from reshuffle.torch._bad_samples import BadSamples, OnError, Seat
@@ -148,6 +148,7 @@ class Dataset(WorkerDataset[T]):
         # The cursor's `View.kept_layout`, in JSON. Reads look at it only when the cursor has moved.
         self._layout = SharedText()
         self._changes, self._departures = ChangeWatch(), Departures()
+        self._empty_epochs = EmptyEpochs()
         self._checks = ReadChecks(self._cursor, check_reads)
         self._trainer_pid = os.getpid()
         self._batches: GlobalBatches | None = None
@@ -198,7 +199,7 @@ class Dataset(WorkerDataset[T]):
 
         The global batches are the same on any machines and ranks. The parts differ in size, so weigh the
         loss by `global_batch`, as docs/readers.md shows. `tail` only decides about a last global batch that
-        is short. From now on, read the dataset only through this sampler.
+        is short, and under `--mix` "drop" pads it too. From now on, read the dataset only through this sampler.
 
         Args:
             global_batch: The samples of all ranks together. A multiple of the job's readers.
@@ -208,8 +209,10 @@ class Dataset(WorkerDataset[T]):
         steps, beyond = divmod(operator.index(global_batch), readers)
         if steps < 1 or beyond:
             raise ValueError(f"global_batch must be a multiple of the {readers} readers, not {global_batch}")
-        self._schedule().check_global_batch(global_batch)
-        batches, cursor = GlobalBatches(steps, self._tail), self._cursor.get()
+        (schedule := self._schedule()).check_global_batch(global_batch)
+        # Under mixes a last batch is short only after a change of size, and the next epoch lacks its samples.
+        tail = "pad" if schedule.mixes and self._tail == "drop" else self._tail
+        batches, cursor = GlobalBatches(steps, tail), self._cursor.get()
         if cursor.start and not self._batches:
             raise Error("this epoch was resumed at a count of samples; call batch_sampler() before that")
         if batches != self._batches:
@@ -350,7 +353,7 @@ class Dataset(WorkerDataset[T]):
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         """Adds what a dataset that 0.4.0 has pickled lacks, as in a checkpoint's hyperparameters."""
-        self.__dict__.update(state)
+        self.__dict__.update({"_empty_epochs": EmptyEpochs()} | state)
         if "_bad" not in state:
             self._bad, self._departures = BadSamples("raise", 0), Departures()
             self._known_group = self._private_job = self._peeks = self._to_compare = None
@@ -582,6 +585,7 @@ class Dataset(WorkerDataset[T]):
         )
         self._changes.follow_mixes(part)
         self._changes.check(part)
+        self._empty_epochs.note(part)
         ranks.check_membership(epoch, part.members)
         return part
 
@@ -695,8 +699,8 @@ class Dataset(WorkerDataset[T]):
         fetch, cursor = self._checks.checked_fetch(indices), self._cursor.get()
         view, pins = self._view(cursor), self._pins_buffers(fetch, indices)
         if fetch and self._checks.is_on and not self._batches and (schedule := self._changes.schedule).mixes:
-            ranks = self._ranks.total(len(view.part.members))
-            schedule.check_batch_size(self._tail, fetch.loader.batch_size, ranks)
+            ranks, loader = self._ranks.total(len(view.part.members)), fetch.loader
+            schedule.check_batch_size(self._tail, loader.batch_size, ranks, drops_last=loader.drops_last)
         indices, positions = view.locate(indices)
         self._last_read, length = cursor.place, len(view.remaining)
         self._checks.add_read(fetch, indices, cursor, length)

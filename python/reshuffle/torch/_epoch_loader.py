@@ -26,6 +26,7 @@ from reshuffle.torch._dataset import last_leases
 from reshuffle.torch._failures import Batches, Failure
 from reshuffle.torch._group import Flags
 from reshuffle.torch._lightning_length import pass_on_length
+from reshuffle.torch._lightning_restart import begin_with_a_whole_epoch, is_restarting_between_epochs
 from reshuffle.torch._peeks import Peeks
 from reshuffle.torch._spans import SpanReader
 
@@ -173,6 +174,8 @@ class EpochLoader:
                 f"set that too, and after loading call loader.set_epoch({owed}) and make one pass",
             )
         if saved.untold:
+            if untrained is None and not self._course.is_led and is_restarting_between_epochs():
+                untrained = 0  # as without `max_steps`, where Lightning loads no state
             if untrained is None:
                 raise self._unknown(saved.untold)
             saved = saved.told(operator.index(untrained))
@@ -209,6 +212,7 @@ class EpochLoader:
 
     def _follow_sampler(self, epoch: int) -> None:
         """A new Lightning Trainer counts from 0, whatever the loader has read or been told."""
+        begin_with_a_whole_epoch()
         if self._is_checked and self._course.is_past(epoch):
             raise EpochRepeated(
                 f"sampler.set_epoch({epoch}) would take this loader back from epoch {self._course.epoch}, as "
@@ -378,7 +382,7 @@ class EpochLoader:
         length = self._pass_length(current)
         goes_by_length = self._is_checked and reading is not self._hinted
         if self._has_readers and not course.is_led and (trainer := fetching_trainer()) and trainer.training:
-            self.dataset._changes.schedule.check_max_steps(trainer.max_steps, "Lightning's Trainer")
+            self.dataset._changes.schedule.check_lightning(trainer, self._reader.epoch_batches)
             pass_on_length(trainer)
         if self._is_checked:
             check_resume(course, length, self._reader.epoch_batches, is_named=self._has_been_named)

@@ -39,7 +39,7 @@ class SpanReader:
             raise ValueError("a batch_sampler needs each replica on one machine; give a batch_size instead")
         if (schedule := self.dataset._schedule()).mixes and not self.dataset._batches:
             ranks = self.dataset._ranks.total(len(self.dataset._await_job().members))
-            schedule.check_batch_size(self.dataset.tail, self.batch_size, ranks)
+            schedule.check_batch_size(self.dataset.tail, self.batch_size, ranks, drops_last=loader.drop_last)
         self.epoch_batches = self.next_batches = self._whole_batches()
         """In a job with readers, those of the epoch that was opened last, and of the one after it."""
         self._span: Span | None = None

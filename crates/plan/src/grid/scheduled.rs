@@ -90,6 +90,22 @@ impl JobSpec {
         schedule.mixes().iter().map(|(_, rows)| bytes_under(rows)).collect()
     }
 
+    /// The most of the corpus's bytes that an epoch of a mix can read. 1 without mixes.
+    pub fn part_of_the_corpus_an_epoch(&self) -> f64 {
+        let part = |_| (self.epoch_bytes() as f64 / self.sizes.bytes().max(1) as f64).min(1.0);
+        self.schedule().map_or(1.0, part)
+    }
+
+    /// For each source, the part of its rows' places that have a sample. The others are holes or were dropped.
+    pub fn filled_parts(&self) -> Vec<f64> {
+        let Some(grid) = &self.grid else { return Vec::new() };
+        let part = |(source, ids): (Source, std::ops::Range<u64>)| {
+            let places = grid.rows_of(&source) * u64::from(grid.readers);
+            (ids.end - ids.start - grid.dropped_among(&ids)) as f64 / places as f64
+        };
+        grid.sources_of(&self.sizes).into_iter().map(part).collect()
+    }
+
     /// Whether the epoch has a mix whose sources do not all fit on the workers' disks. Senders then supply a part of every
     /// epoch, and trainers would wait for that part if the disks clung to what was read. See journal/mixes.md.
     pub(crate) fn does_mix_outgrow_the_disks(&self, epoch: Epoch) -> bool {

@@ -125,6 +125,8 @@ pub struct ExchangePlan {
     pub workers: usize,
     /// How many had the last slices.
     pub owners: usize,
+    /// How much of the corpus all slices have together. It is 1 but for the short epochs of a mix.
+    pub part_of_the_corpus: f64,
     /// In the order in which to visit them.
     pub sources: Vec<Source>,
     /// An earlier job's members, and which of them has a sample if its source lacks it.
@@ -142,6 +144,11 @@ pub struct ExchangePlan {
 impl ExchangePlan {
     /// After an early release all owners are visited so many times, each time for the next part of the slice.
     pub const ROUNDS: usize = 16;
+
+    /// What all slices have of so many bytes of the corpus.
+    pub fn in_slices(&self, corpus_bytes: u64) -> u64 {
+        (corpus_bytes as f64 * self.part_of_the_corpus) as u64
+    }
 
     pub fn second_holder(&self, sample: SampleId) -> Option<&str> {
         let (members, holders) = self.second_holders.as_ref()?;
@@ -496,6 +503,7 @@ impl PlanTask {
             id: ExchangeId(XxHash3_64::oneshot(&named)),
             workers,
             owners,
+            part_of_the_corpus: spec.part_of_the_corpus_an_epoch(),
             sources,
             unkept,
             owners_may_lack: !is_plain,

@@ -31,6 +31,7 @@ LOADER_MODULES = ("torch.utils.data.", "torchdata.", "accelerate.data_loader")
 LIGHTNING_LOOPS = tuple(
     f"{it}.loops.training_epoch_loop" for it in ("lightning.pytorch", "pytorch_lightning")
 )
+LIGHTNING_FIT_LOOPS = tuple(it.replace("training_epoch_loop", "fit_loop") for it in LIGHTNING_LOOPS)
 # What the samplers of PyTorch, Accelerate and others call the number of ranks among which they divide.
 RANK_COUNT_NAMES = ("num_replicas", "num_processes", "world_size", "dp_size")
 # How many objects to look through for a dataset within its wrappers.
@@ -202,6 +203,12 @@ def current_divider() -> str | None:
     """The class of a sampler that is dividing indices among ranks right now, with or without a loader."""
     owners = (frame.f_locals.get("self") for frame in _stack() if frame.f_code.co_name == "__iter__")
     return next((type(it).__name__ for it in owners if isinstance(it, Sampler) and _divides(it)), None)
+
+
+def calling_fit_loop() -> Any:
+    """The `fit_loop` of the Lightning Trainer that is calling, if one is."""
+    frames = (it for it in _stack() if _module(it) in LIGHTNING_FIT_LOOPS)
+    return next((it.f_locals.get("self") for it in frames), None)
 
 
 def fetching_trainer() -> Any:

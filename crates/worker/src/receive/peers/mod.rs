@@ -285,7 +285,7 @@ impl PeerTransport {
         let receipts = owners.flat_map(|owner| &owner.receipts).map(|receipt| receipt.bytes);
         let moving_bytes =
             receipts.chain([exchange.reserved_bytes()]).fold(fetching_bytes, u64::saturating_add);
-        let least_bytes = cache.sizes().bytes() / exchange.plan.workers.max(1) as u64 / CRAMPED_SLICE_PARTS;
+        let least_bytes = exchange.plan.in_slices(cache.sizes().bytes()) / exchange.plan.workers.max(1) as u64 / CRAMPED_SLICE_PARTS;
         moving_bytes < least_bytes && !cache.plan().has_room_to_spare(least_bytes)
     }
 
@@ -709,7 +709,7 @@ fn time_for(bytes: u64, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
 
 /// How long an owner with all its places taken may need to pass its whole slice on, at half of its cap.
 fn time_for_a_slice(sizes: &SizeProfile, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
-    let all_bytes = sizes.bytes().saturating_add(LABEL_BYTES * sizes.samples());
+    let all_bytes = plan.in_slices(sizes.bytes().saturating_add(LABEL_BYTES * sizes.samples()));
     let bytes_per_second =
         pacer.bytes_in(Duration::from_secs(1), 2 * MAX_CALLERS as u64 * LEAST_BYTES_PER_SECOND) / 2;
     Duration::from_secs(all_bytes / plan.owners.max(1) as u64 / bytes_per_second.max(1))

@@ -72,6 +72,7 @@ fn copy_despite(
         id: EXCHANGE,
         workers,
         owners: OWNERS as usize,
+        part_of_the_corpus: 1.0,
         sources,
         second_holders: None,
         unkept: Vec::new(),
@@ -195,11 +196,23 @@ fn an_owner_that_hangs_up_on_an_idle_caller_again_and_again_is_not_given_up() {
     copy_despite(Hindrance::IdleUntil(Time::from_secs(500)), 10, 1000, Some(400_000), None);
 }
 
+#[test]
+fn patience_with_a_busy_owner_goes_by_the_epoch_of_a_mix() {
+    let (sizes, mut pacer) = (SizeProfile::of(1000, |_| 1_000_000), Pacer::default());
+    pacer.bits_per_second = Some(400_000);
+    let [whole, short] = [1.0, 0.01].map(|part_of_the_corpus| {
+        let plan = ExchangePlan { part_of_the_corpus, ..plan_of_two(Source::default()) };
+        time_for_a_slice(&sizes, &plan, &pacer).as_secs()
+    });
+    assert!(short > 0 && short == whole / 100, "{short} s and {whole} s");
+}
+
 fn plan_of_two(source: Source) -> ExchangePlan {
     ExchangePlan {
         id: EXCHANGE,
         workers: 2,
         owners: 2,
+        part_of_the_corpus: 1.0,
         sources: vec![source],
         second_holders: None,
         unkept: Vec::new(),
