@@ -142,12 +142,36 @@ def test_machines_must_have_the_same_rows_however_they_were_typed(site, line, sa
 
     head, other = launch(*FIRST)
     other.await_line("waiting for a head with this machine's settings")
+    assert "--mix=code=3,math=0,web=9 --mix=code=0,math=6,web=6@2ep" in other.log.read_text()
     head.cut_power()
     other.cut_power()
     site.new_port()
     machines = launch("--mix", "math=50,web=50,code=0@2ep", "--mix", "code=0.25,math=0,web=0.75")
     assert sources_of(train(machines, 2, samples)) == {"web", "math"}
     finish(machines)
+
+
+def test_the_refusal_of_another_first_mix_names_the_jobs_own(site, line, samples):
+    machines = site.launch("a", "--job", "j", *line, *FIRST, RESHUFFLE_CORPUS="")
+    train(machines, 0, samples)
+    finish(machines)
+    other = site.launch("a", "--job", "j", *line, "--mix", "web=1,code=1,math=0", RESHUFFLE_CORPUS="")
+    assert_refused_by_all(other, f"--epoch-samples 48 {' '.join(FIRST)}")
+
+
+def test_a_late_change_sends_no_sample_again_that_a_peer_holds(tmp_path):
+    line = [f"--source={name}=synthetic:samples=320,size=1000,sigma=0" for name in "ab"]
+    line += ["--readers", 4, "--epoch-samples", 400, "--transport", "peers", "--mix", "a=4,b=1"]
+    with Cluster(None, tmp_path / "run", 4, *line) as job:
+        for epoch in range(6):
+            job.epoch(epoch)
+    with Cluster(None, tmp_path / "run", 4, *line, "--mix", "a=1,b=4@5ep") as job:
+        for epoch in 5, 6:
+            job.epoch(epoch)
+        wait_until(lambda: job.status()["epochs"][-1]["epoch"] == 6, "it counts")
+        sent = sum(it["payload_bytes"] for it in job.status()["epochs"])
+    with bug_shows():
+        assert sent <= 1.05 * 640_000
 
 
 def test_a_view_has_its_own_sources_to_mix(up, tmp_path, corpus):

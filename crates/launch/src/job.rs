@@ -70,8 +70,9 @@ impl LaunchFlags {
     }
 }
 
-/// Fails if most machines hold a job of this name that has other settings, unless the user gives that up.
-pub fn check_settings(request: &Request, earlier_jobs: &[EarlierJob]) -> Result<()> {
+/// Fails if most machines hold a job of this name that has other settings, unless the user gives that up. Only a job's record
+/// has the text of its mixes, so the error names the first if `recorded` is that job.
+pub fn check_settings(request: &Request, earlier_jobs: &[EarlierJob], recorded: Option<&JobSpec>) -> Result<()> {
     let differs = |it: &EarlierJob| !request.shuffles_as(it.evidence());
     let named = earlier_jobs
         .iter()
@@ -81,11 +82,15 @@ pub fn check_settings(request: &Request, earlier_jobs: &[EarlierJob]) -> Result<
         job, origin: Some(Origin { name: Some(name), seed, spare, grid, .. }), ..
     }) = other
     {
+        let first_mix = recorded.filter(|spec| spec.id() == job.id).and_then(|spec| {
+            Some(format!(" (--epoch-samples {} --mix {})", spec.epoch_samples(), spec.schedule()?.mixes()[0].0))
+        });
         bail!(
-            "the job {name} began with --seed {seed} --spare {spare} --scheme {}{}; give those, or another --job, or \
+            "the job {name} began with --seed {seed} --spare {spare} --scheme {}{}{}; give those, or another --job, or \
              --new-job to delete it and begin anew",
             job.scheme,
-            GridKey::as_last_flags(*grid)
+            GridKey::as_last_flags(*grid),
+            first_mix.unwrap_or_default()
         );
     }
     Ok(())

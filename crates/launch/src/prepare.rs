@@ -437,7 +437,7 @@ impl Launch {
                 !(must_index_alone && self.settings().has_an_automatic_sender(&roles)),
                 "the job resumes with no --manifest, so this machine would have to index all of the corpus"
             );
-            check_settings(&request, &known.jobs)?;
+            check_settings(&request, &known.jobs, self.folder.job_record().map(|it| &it.payload.spec))?;
             let sharing = self.sharing(preparation, meeting)?;
             let (round, has_a_stand_in) = (Some(*round), preparation.has_a_stand_in);
             found.has_listed_again = preparation.lists_again;

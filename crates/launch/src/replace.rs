@@ -47,7 +47,7 @@ impl LaunchFlags {
             return Ok(false);
         }
         let request = self.request();
-        check_settings(&request, &[earlier.as_earlier_job(1)])?;
+        check_settings(&request, &[earlier.as_earlier_job(1)], None)?;
         let given = self.check_given_manifest(earlier)?;
         let is_new = earlier.pinned.as_ref().is_some_and(|it| *it != self.typed_manifest());
         let Some(place) = self.manifest.as_ref().filter(|_| is_new && given.is_none()) else {

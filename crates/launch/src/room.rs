@@ -38,6 +38,8 @@ use super::{
 /// What a worker's bookkeeping may add to its budget.
 const BYTES_A_SAMPLE: f64 = 128.0;
 const BYTES_A_WORKER: u64 = 256 << 10;
+/// Stands for the mean sample until the corpus is indexed. Most text, images and audio are well under it.
+const AMPLE_SAMPLE_BYTES: u64 = 1 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A look at many files or a long record is followed by a pause of so many times its length.
 const PAUSE_A_LOOK: u32 = 20;
@@ -85,8 +87,9 @@ impl JobSize {
 
     /// For a corpus that has yet to be indexed.
     pub fn estimate(job: &JobFlags, bytes: u64) -> Self {
+        let by_mixes = job.grid.epoch_samples.map(|samples| samples.saturating_mul(AMPLE_SAMPLE_BYTES));
         Self {
-            epoch_bytes: bytes,
+            epoch_bytes: by_mixes.map_or(bytes, |it| it.min(bytes)),
             all_bytes: bytes,
             readers: job.grid.readers,
             spare: job.spare,

@@ -65,7 +65,7 @@ impl MachineFolder {
         }
         // The job of a machine that comes late has not been weighed against the launch's.
         if start.is_late() {
-            check_settings(request, &[last.as_earlier_job(1)])?;
+            check_settings(request, &[last.as_earlier_job(1)], self.job_record().map(|it| &it.payload.spec))?;
         }
         let is_outnumbered = !start.is_late() || last.members.count() == 1 && start.members.count() > 1;
         if !is_outnumbered || self.changed_job().is_some() {

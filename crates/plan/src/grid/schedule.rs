@@ -3,7 +3,7 @@
 //! Each source goes on through its endless list of rows. Where it stands follows only from the mixes of earlier epochs,
 //! so a later mix changes no earlier batch. See journal/mixes.md.
 
-use std::{cmp::Reverse, collections::BTreeMap, fmt, str::FromStr, sync::Arc};
+use std::{cmp::Reverse, collections::{BTreeMap, BTreeSet}, fmt, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -251,14 +251,20 @@ impl Schedule {
         unnamed.map_or(Ok(()), |name| Err(MixError::Unnamed((*name).into())))
     }
 
-    /// Each mix by its rows, in the form of `--mix`. Schedules that mean the same give the same, however they were typed.
+    /// Each mix by its rows, as a `--mix` that a launch would take. Schedules that mean the same and name the same sources
+    /// give the same, however they were typed.
     pub fn canonical(&self) -> Vec<Mix> {
         let one = 10_u128.pow(SHARE_DECIMALS as u32);
-        let by_rows = |(mix, rows): &(Mix, Rows)| Mix {
-            first_epoch: mix.first_epoch,
-            shares: rows.iter().map(|(name, &rows)| (name.clone(), u128::from(rows) * one)).collect(),
-        };
-        self.mixes.iter().map(by_rows).collect()
+        // The first names every source, and each later one those that the mix before it reads.
+        let mut owed = BTreeSet::from_iter(self.mixes.iter().flat_map(|(mix, _)| mix.names()));
+        let mut all = Vec::new();
+        for (mix, rows) in self.mixes.iter() {
+            let read = BTreeSet::from_iter(rows.keys().map(String::as_str));
+            let share = |name: &&str| ((*name).into(), u128::from(rows.get(*name).copied().unwrap_or(0)) * one);
+            all.push(Mix { first_epoch: mix.first_epoch, shares: owed.union(&read).map(share).collect() });
+            owed = read;
+        }
+        all
     }
 
     /// Whether both have mixes with the same rows at the same epochs.

@@ -148,7 +148,7 @@ fn mixes_are_compared_by_their_rows_and_printed_as_typed() {
     let typed = schedule(100, &["b=0.50, a=1.5,c=0@9ep", "a=86,b=14,c=0@0ep"]).unwrap();
     assert_eq!(typed.to_flags(), "--mix a=86,b=14,c=0 --mix b=0.5,a=1.5,c=0@9ep");
     let [same, later, more] = [&["a=75,b=25@9ep"][..], &["a=3,b=1@10ep"], &["a=3,b=1@9ep", "a=3,b=1@11ep"]]
-        .map(|rest| schedule(100, &[&["b=7,a=43"], rest].concat()).unwrap());
+        .map(|rest| schedule(100, &[&["b=7,c=0,a=43"], rest].concat()).unwrap());
     assert!(typed.means_the_same_as(&same) && typed.canonical() == same.canonical());
     assert!(!typed.means_the_same_as(&later) && !typed.means_the_same_as(&more));
     assert!(typed.digest_up_to(8) == later.digest_up_to(8) && typed.digest_up_to(9) != later.digest_up_to(9));
