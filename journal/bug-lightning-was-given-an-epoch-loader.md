@@ -27,3 +27,15 @@ At first another job's state counted too, and a tester of the fix found a second
 **Cost.** Two more resumes raise, until they call `set_epoch`: one that lifts `limit_train_batches` after an epoch, and one from `ModelCheckpoint` with another number of batches in an epoch, as by another batch size, if the epoch's last batches took no step. Neither had a stop, and both ran before this fix. Both leave samples of that epoch untrained on, and the error names them too. We rely on one more private name of Lightning's.
 
 **Tests.** `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` and the next two.
+
+## Between epochs, under `max_steps`
+
+**How it showed.** Every resume from a checkpoint of `on_train_epoch_end` raised. A trace of Lightning's calls showed worse: with a validation loader it names the next epoch, takes no batch, and names the one after. The loader then skipped a whole epoch, and nothing raised. Under mixes that loses its samples.
+
+**Cause.** With `max_steps`, Lightning counts every resume as one in mid-epoch, and keeps the finished epoch's count of batches. It also loads the loader's state, which raises if the module never commits.
+
+**Fix.** As Lightning names the epoch, the loader puts its loop into the state that it has without `max_steps` (`torch/_lightning_restart.py`). A state from there with no commit counts as trained on, since Lightning would otherwise not have loaded it.
+
+**Cost.** We rely on more of Lightning's private names.
+
+**Test.** `test_lightning_resumes_at_an_epochs_end_under_max_steps`.

@@ -32,7 +32,7 @@ These are single runs of a debug build on a busy machine. Each row has its own c
 | the memory that a worker expects to need, and is refused without | 10 GB | count one spare for all sources, and no unread samples | 0.25 GB |
 
 For the same reason a first epoch under `peers` does not go in file order if it has under half of the corpus. That would scan the whole manifest. Senders mirror the shards instead.
-`tests/test_mixes_from_a_store.py` reads one pass in eight epochs, and the store serves each shard once, in one request. The first epoch touches nearly every shard, so it waits for all mirrors.
+`tests/test_mixes_from_a_store.py` reads one pass in eight epochs, and the store serves each shard once, in one request. The first epoch touches nearly every shard, so it waits for all mirrors, [unless it is shorter still](#the-first-epoch-waited-for-a-whole-pass).
 
 With 2.2 billion samples in 64 sources and 20 mixes, `plan` took 1.5 s. `show` took 1.1 s for a step of epoch 0, 5,000 or 1,000,000 (`benchmarks/mixes.py commands`, one run, debug build).
 
@@ -68,6 +68,27 @@ The waits that remain, 0.2 to 0.5 s an epoch, were not broken down. Relay's two 
 The model lets a worker use whatever it holds. A real one finds a sample's keeper by the present mixes, and so forgets what only the old mixes had delivered. That happens once for each late change, and was left.
 The count may also miss what the first launch had fetched for the epoch after its last.
 
+## The first epoch waited for a whole pass
+
+An independent tester read epochs of 2% of a bucket: 169 MB in 40 shards, behind 10 MB/s. Each sample waited for its shard's mirror, so the first batch came after nearly the 17 s of a pass.
+
+| option | |
+|---|---|
+| no mirrors | a request for every sample, for the job's whole life |
+| read singly whatever has no mirror yet, with no limit | with little training time, much of the corpus is read twice. Not run |
+| the budget of an early start: a sixteenth singly, and then a sixty-fourth of what arrives | chosen, for epochs of up to a sixteenth. A longer one would spend the budget and still wait |
+
+Epoch 0 now comes after 2.3 to 2.6 s, in one run under `relay` and two under `peers`, with a debug build and no training time. The price is 1.09 to 1.10 passes, and about 1,000 requests where 40 would do.
+The wait has only moved if trainers outrun the store: epoch 7 came after 20 s. A job that takes longer over a sixteenth of its corpus than the store takes over all of it never waits.
+
+## Other figures that went by the corpus
+
+- A worker's patience with a busy owner, and the room under which it calls itself cramped, went by the corpus's bytes for each worker. Both now go by the heaviest mix's epoch. Only the patience has a test, and no recovery was timed.
+- Before indexing, `run` left each worker room for slices of the whole corpus, so machines with room for a share got none. A listing does not count samples, and to index a shard of each source first would read the store again.
+  An epoch is now taken for 1 MiB a sample. If samples are larger, shares that prove too large are given back, as for any low estimate.
+- Printed shares counted holes as samples: 50% for a source of 70 samples among 64 readers, whose batches had 35.4%. They now leave out holes and drops, but not takedowns, which the report is not given.
+- A machine with other mixes waits for `--launch-timeout`, as for any other setting, since the head may be another job's. Its message quoted mixes without their zeros, which no launch takes.
+
 ## What the checks found
 
 - The simulation draws schedules, and launches that add, replace or cancel mixes. Of about 2,000 seeds one failed: a worker divided by zero as it laid out tiles for an empty slice.
@@ -79,5 +100,5 @@ The count may also miss what the first launch had fetched for the epoch after it
 ## What is left
 
 - A mix is sent uncoded. On relays or multicast, a job of many passes gains nothing from coding.
-- Before a corpus is indexed, `run` chooses automatic senders as if an epoch were the whole corpus, so it leaves workers more room than they need.
-- A worker's patience with a busy owner also goes by the corpus, and not by the epoch.
+- A late change sends samples again that peers hold. To find them, the record would have to keep the mixes under which each delivered epoch was dealt, and every keeper would be looked up under each.
+  That changes the record and the planner, to save under one epoch's bytes once for each late change. It was not tried.

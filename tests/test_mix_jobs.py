@@ -7,6 +7,7 @@ import pytest
 
 from cluster import PATIENCE_S, Cluster, in_parallel, output_of, wait_until, write_corpus
 from launches import assert_refused_by_all, finish
+from open_bugs import bug_shows
 from recipes import command
 from test_bad_input import assert_refused
 from test_job_names import WORKERS, nodes  # noqa: F401
@@ -160,7 +161,7 @@ def test_the_refusal_of_another_first_mix_names_the_jobs_own(site, line, samples
 
 
 def test_a_late_change_sends_no_sample_again_that_a_peer_holds(tmp_path):
-    line = [f"--source={name}=synthetic:samples=320,size=1000,sigma=0" for name in "ab"]
+    line = [it for name in "ab" for it in ("--source", f"{name}=synthetic:samples=320,size=1000,sigma=0")]
     line += ["--readers", 4, "--epoch-samples", 400, "--transport", "peers", "--mix", "a=4,b=1"]
     with Cluster(None, tmp_path / "run", 4, *line) as job:
         for epoch in range(6):
@@ -217,7 +218,9 @@ def test_plan_gives_each_sources_share_of_the_bytes_and_its_passes(line, samples
 
 def test_plan_counts_no_hole_in_a_share():
     line = [f"--source={name}=synthetic:samples={count},size=100" for name, count in [("a", 640), ("b", 80)]]
-    printed = output_of("plan", "--workers", 2, *line, "--readers", 64, "--epoch-samples", 256, "--mix", "a=1,b=1")
+    printed = output_of(
+        "plan", "--workers", 2, *line, "--readers", 64, "--epoch-samples", 256, "--mix", "a=1,b=1"
+    )
     assert "b  38.5% of samples" in printed
     assert "18.8% of those places are holes" in printed
 

@@ -83,7 +83,9 @@ def test_the_trainer_loses_nothing_to_accumulation_and_refuses_to_drop_batches(d
 
 
 @pytest.mark.parametrize("validates", [False, True])
-@pytest.mark.parametrize(("way", "commits"), [(EpochLoader, False), (EpochLoader, True), (data_module, False)])
+@pytest.mark.parametrize(
+    ("way", "commits"), [(EpochLoader, False), (EpochLoader, True), (data_module, False)]
+)
 def test_lightning_resumes_at_an_epochs_end_under_max_steps(dataset, tmp_path, way, commits, validates):
     saved, epochs = {}, []
 

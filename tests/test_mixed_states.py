@@ -282,6 +282,12 @@ def test_drop_last_is_refused_under_every_tail(launch):
         EpochLoader(DataLoader(dataset, 8, drop_last=True))
 
 
+def test_an_elastic_job_may_end_its_epochs_in_a_short_batch(sources):
+    dataset = Dataset(corpus=sources, flags=flags_of(FIRST), tail="pad", elastic=True, timeout=PATIENCE_S)
+    batches = list(EpochLoader(DataLoader(dataset, 12, collate_fn=dict)))
+    assert (list(map(len, batches)), len(set(chain(*batches)))) == ([12, 12, 8], 32)
+
+
 def test_another_global_batch_in_mid_epoch_leaves_nothing_out(launch):
     first = ByEpochLoader(launch(FIRST, tail="drop"), has_sampler=True)
     batches = first.batches()

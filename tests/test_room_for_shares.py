@@ -3,6 +3,7 @@
 import pyarrow as pa
 import pytest
 
+import test_mix_jobs
 from cluster import wait_until
 from counted_bucket import SHARD_OF, counted_bucket, random_rows
 from launches import assert_refused_by_all, finish, train
@@ -61,6 +62,16 @@ def test_no_staged_share_takes_the_workers_room(rows, has_a_manifest):
     assert have_senders(rows.machines) == [True, False, False, True]
     assert "has no room for a share" in rows.machines[1].log.read_text()
     assert rows.store.bytes <= 1.05 * rows.bytes
+
+
+def test_a_mix_leaves_room_for_shares_before_it_is_indexed(rows):
+    rows.write()
+    rows.objects |= {f"a/{name}": rows.objects.pop(name) for name in list(rows.objects)}
+    rows.corpus, mix = "", ("--readers", 4, "--epoch-samples", 4, "--mix", "a=1")
+    give_disks(rows, 30, 4, 4, 4)
+    rows.launch(*AUTO, "--source", "a=s3://bucket/a", *mix)
+    test_mix_jobs.train(rows.machines, 0, {f"a/{key}": it for key, it in rows.samples.items()})
+    assert all(have_senders(rows.machines))
 
 
 def test_shares_that_prove_larger_than_their_files_are_given_back(rows):

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::Location;
 use reshuffle_master::identity::{GivesUp, Request, Verdict};
-use reshuffle_plan::grid::GridKey;
+use reshuffle_plan::{JobSpec, grid::GridKey};
 use reshuffle_program::corpus::CorpusSpec;
 use reshuffle_wire::{
     record::{Decisions, JobKey},
@@ -72,7 +72,11 @@ impl LaunchFlags {
 
 /// Fails if most machines hold a job of this name that has other settings, unless the user gives that up. Only a job's record
 /// has the text of its mixes, so the error names the first if `recorded` is that job.
-pub fn check_settings(request: &Request, earlier_jobs: &[EarlierJob], recorded: Option<&JobSpec>) -> Result<()> {
+pub fn check_settings(
+    request: &Request,
+    earlier_jobs: &[EarlierJob],
+    recorded: Option<&JobSpec>,
+) -> Result<()> {
     let differs = |it: &EarlierJob| !request.shuffles_as(it.evidence());
     let named = earlier_jobs
         .iter()
@@ -83,7 +87,11 @@ pub fn check_settings(request: &Request, earlier_jobs: &[EarlierJob], recorded: 
     }) = other
     {
         let first_mix = recorded.filter(|spec| spec.id() == job.id).and_then(|spec| {
-            Some(format!(" (--epoch-samples {} --mix {})", spec.epoch_samples(), spec.schedule()?.mixes()[0].0))
+            Some(format!(
+                " (--epoch-samples {} --mix {})",
+                spec.epoch_samples(),
+                spec.schedule()?.mixes()[0].0
+            ))
         });
         bail!(
             "the job {name} began with --seed {seed} --spare {spare} --scheme {}{}{}; give those, or another --job, or \
@@ -106,7 +114,7 @@ pub fn identify(
     earlier_jobs: &[EarlierJob],
     machines: usize,
 ) -> Result<Job> {
-    check_settings(request, earlier_jobs)?;
+    check_settings(request, earlier_jobs, None)?;
     let mut meant = Vec::from_iter(earlier_jobs.iter().filter(|it| verdict_on(it) != Verdict::Another));
     let most = meant.iter().map(|earlier| earlier.machines).max();
     meant.retain(|earlier| Some(earlier.machines) == most);

@@ -51,9 +51,12 @@ impl MixReport {
         for (((mix, _), end), bytes) in schedule.mixes().iter().zip(ends).zip(spec.bytes_by_mix()) {
             let (first_epoch, epoch_bytes) =
                 (mix.first_epoch(), bytes.iter().copied().fold(0, u64::saturating_add));
-            let filled_rows = paces.iter().zip(&filled).map(|(pace, it)| f64::from(pace.rows_in(first_epoch)) * it);
+            let filled_rows =
+                paces.iter().zip(&filled).map(|(pace, it)| f64::from(pace.rows_in(first_epoch)) * it);
             let (mut sources, all_filled_rows) = (Vec::new(), filled_rows.clone().sum::<f64>());
-            for (((source, pace), bytes), filled_rows) in grid.sources.iter().zip(&paces).zip(bytes).zip(filled_rows) {
+            for (((source, pace), bytes), filled_rows) in
+                grid.sources.iter().zip(&paces).zip(bytes).zip(filled_rows)
+            {
                 let (rows, pass_rows) = (f64::from(pace.rows_in(first_epoch)), grid.rows_of(source) as f64);
                 let passes_before = |epoch| pace.rows_before(epoch) as f64 / pass_rows;
                 sources.extend(mix.names().any(|name| name == source.name).then(|| SourceFigures {
@@ -66,7 +69,13 @@ impl MixReport {
                 }));
             }
             let hole_share = 1.0 - all_filled_rows / f64::from(schedule.steps());
-            mixes.push(MixFigures { first_epoch, last_epoch: end.map(|it| it - 1), epoch_bytes, hole_share, sources });
+            mixes.push(MixFigures {
+                first_epoch,
+                last_epoch: end.map(|it| it - 1),
+                epoch_bytes,
+                hole_share,
+                sources,
+            });
         }
         Some(Self { epoch_samples: spec.epoch_samples(), mixes })
     }

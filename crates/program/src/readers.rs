@@ -31,7 +31,7 @@ pub struct ReaderFlags {
     /// With --mix: the samples of each epoch, a multiple of --readers. Mixes change only between epochs, so make one
     /// about as long as the time between checkpoints
     #[arg(long, value_name = "N", requires_all = ["readers", "mix"], allow_negative_numbers = true)]
-    epoch_samples: Option<u64>,
+    pub epoch_samples: Option<u64>,
     /// Each source's share of an epoch's samples, such as web=86,code=14,math=0, or from epoch 90 on
     /// web=50,code=0,math=50@90ep; may be repeated. A later launch may add mixes, or change those not yet begun
     #[arg(long, value_name = "NAME=SHARE,...[@Tep]", requires = "epoch_samples")]

@@ -474,6 +474,11 @@ class Dataset(WorkerDataset[T]):
         self._changes.schedule = Schedule.of_job(self._await_job())
         return self._changes.schedule
 
+    def _check_batches(self, batch_size: int | None, members: int, *, drops_last: bool) -> None:
+        """Under mixes. An elastic job cannot choose its ranks, so its epochs may end in a short batch."""
+        size, ranks = None if self._elastic else batch_size, self._ranks.total(members)
+        self._changes.schedule.check_batch_size(self._tail, size, ranks, drops_last=drops_last)
+
     def _check_mixes(self, stamp: str, begun: int) -> None:
         """Raises if a state that has begun so many epochs cannot go on under this launch's mixes."""
         if (saved := mixes_in(stamp)).mixes:
@@ -698,9 +703,9 @@ class Dataset(WorkerDataset[T]):
         # Check this before whether there is an epoch, since a framework that divides may not have set one.
         fetch, cursor = self._checks.checked_fetch(indices), self._cursor.get()
         view, pins = self._view(cursor), self._pins_buffers(fetch, indices)
-        if fetch and self._checks.is_on and not self._batches and (schedule := self._changes.schedule).mixes:
-            ranks, loader = self._ranks.total(len(view.part.members)), fetch.loader
-            schedule.check_batch_size(self._tail, loader.batch_size, ranks, drops_last=loader.drops_last)
+        if fetch and self._checks.is_on and not self._batches and self._changes.schedule.mixes:
+            loader = fetch.loader
+            self._check_batches(loader.batch_size, len(view.part.members), drops_last=loader.drops_last)
         indices, positions = view.locate(indices)
         self._last_read, length = cursor.place, len(view.remaining)
         self._checks.add_read(fetch, indices, cursor, length)

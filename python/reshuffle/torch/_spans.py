@@ -37,9 +37,9 @@ class SpanReader:
         self.layout = json.dumps({"batch_size": self.batch_size, "readers": self._readers})
         if self._machines > 1 and loader.batch_size is None:
             raise ValueError("a batch_sampler needs each replica on one machine; give a batch_size instead")
-        if (schedule := self.dataset._schedule()).mixes and not self.dataset._batches:
-            ranks = self.dataset._ranks.total(len(self.dataset._await_job().members))
-            schedule.check_batch_size(self.dataset.tail, self.batch_size, ranks, drops_last=loader.drop_last)
+        if self.dataset._schedule().mixes and not self.dataset._batches:
+            members = len(self.dataset._await_job().members)
+            self.dataset._check_batches(self.batch_size, members, drops_last=loader.drop_last)
         self.epoch_batches = self.next_batches = self._whole_batches()
         """In a job with readers, those of the epoch that was opened last, and of the one after it."""
         self._span: Span | None = None

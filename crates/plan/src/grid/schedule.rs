@@ -3,7 +3,13 @@
 //! Each source goes on through its endless list of rows. Where it stands follows only from the mixes of earlier epochs,
 //! so a later mix changes no earlier batch. See journal/mixes.md.
 
-use std::{cmp::Reverse, collections::{BTreeMap, BTreeSet}, fmt, str::FromStr, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    str::FromStr,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -260,7 +266,8 @@ impl Schedule {
         let mut all = Vec::new();
         for (mix, rows) in self.mixes.iter() {
             let read = BTreeSet::from_iter(rows.keys().map(String::as_str));
-            let share = |name: &&str| ((*name).into(), u128::from(rows.get(*name).copied().unwrap_or(0)) * one);
+            let share =
+                |name: &&str| ((*name).into(), u128::from(rows.get(*name).copied().unwrap_or(0)) * one);
             all.push(Mix { first_epoch: mix.first_epoch, shares: owed.union(&read).map(share).collect() });
             owed = read;
         }

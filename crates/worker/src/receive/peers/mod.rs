@@ -285,7 +285,9 @@ impl PeerTransport {
         let receipts = owners.flat_map(|owner| &owner.receipts).map(|receipt| receipt.bytes);
         let moving_bytes =
             receipts.chain([exchange.reserved_bytes()]).fold(fetching_bytes, u64::saturating_add);
-        let least_bytes = exchange.plan.in_slices(cache.sizes().bytes()) / exchange.plan.workers.max(1) as u64 / CRAMPED_SLICE_PARTS;
+        let least_bytes = exchange.plan.in_slices(cache.sizes().bytes())
+            / exchange.plan.workers.max(1) as u64
+            / CRAMPED_SLICE_PARTS;
         moving_bytes < least_bytes && !cache.plan().has_room_to_spare(least_bytes)
     }
 
