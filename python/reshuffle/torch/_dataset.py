@@ -199,7 +199,8 @@ class Dataset(WorkerDataset[T]):
 
         The global batches are the same on any machines and ranks. The parts differ in size, so weigh the
         loss by `global_batch`, as docs/readers.md shows. `tail` only decides about a last global batch that
-        is short, and under `--mix` "drop" pads it too. From now on, read the dataset only through this sampler.
+        is short, and under `--mix` "drop" pads it too. From now on, read the dataset only through this
+        sampler.
 
         Args:
             global_batch: The samples of all ranks together. A multiple of the job's readers.
