@@ -72,3 +72,35 @@ With 500,000 samples of 200 B, its first batch had come 0.6 to 2.4 s after its s
 The slice itself was late because with readers an owner takes 0.8 µs to work out, and tiles need one to three for each sample. That now runs on several threads.
 
 ## Against 0.4.0
+
+`236fe77d` and 0.4.0 ran in turn, three times each, on a quiet EPYC of 32 cores without AVX-512. That compares whole releases, so it includes the work on long samples and on trainers' reads. Ratios are those of the medians.
+0.4.0's `reshuffle-roofline` was changed only to accept a size of 500 B. The commands are those of [the benchmarks](../docs/benchmarks.md).
+
+| | 0.4.0 | now | ratio | before this work | aim |
+|---|---|---|---|---|---|
+| a worker in memory, 4 KB, Gbit/s | 3.04, 3.06, 3.05 | 4.95, 4.86, 5.39 | **1.63** | 1.23 | 2 |
+| the same, 500 B | 0.51, 0.49, 0.51 | 0.97, 0.90, 1.04 | **1.92** | | 2 |
+| 16 workers and their trainers, 500 B, period in s | 1.65, 1.59, 1.49 | 1.12, 1.08, 1.10 | **1.45** | 1.22 | 2 |
+| a cold epoch, 4 KB, MB/s | 88, 84, 74 | 412, 373, 295 | 4.4 | 2.7 | 4 |
+| the same, 500 B | 40, 47, 62 | 206, 235, 218 | **4.6** | 3.0 | 6 |
+| a lone cold trainer, 4 KB, MB/s | 50, 38, 35 | 239, 261, 252 | **6.6** | 5.4 | 8 |
+| the same, 500 B | 6, 5, 6 | 88, 88, 87 | 13.5 to 16 | about 14 | 15 |
+| bytes written for each byte trained, 500 B | 1.59, 1.55, 1.49 | 1.26, 1.25, 1.26 | | 1.64 | 1.5 |
+| a replaced machine's first batch, s after its slice | 0.11, 0.09, 0.06 | 0.11, 0.08, 0.10 | | 0.6 to 2.4, when busy | |
+| a restarted worker's first batch, s | 0.26, 0.29, 0.24 | **0.34, 0.34, 0.29** | | | no worse |
+| the worker's memory at 4 KB, MB | 219, 204, 210 | **218, 216, 241** | | 190 | no worse |
+| the largest of the 16 workers, MB | 221, 211, 211 | **223, 224, 221** | | | no worse |
+
+Bold figures miss their aims. 0.4.0's cold epoch at 4 KB was 111 MB/s in the earlier series, which would make that ratio 3.4. The restart and the memory were not traced.
+With 800,000 samples of 200 B in each of three workers, the largest took 352 MB against 0.4.0's 398, in one run on a busy machine.
+
+## What stands in the way
+
+- **At 500 B, the turn.** By a timeline of one epoch of 220 ms, the plan took 10, the turn 40, and the loop another 30 before the first answer left, all on about one core. The exchange took 130, with the loop 60% busy.
+  The turn makes a dozen passes over two slices' rows, none of them over a quarter of it. **A plan that is changed in place, and one row for plan and store, were not built.**
+- **At 4 KB, the bytes.** The bare loop takes 2.1 CPU s a GB, and the worker 4.5. It keeps 2.8 of its four cores busy, and twice 0.4.0's rate would take 3.4.
+  It copies each byte that it serves once more than the loop does, and a short sample has probably left the core's cache before it is written.
+- **With 16 workers, all cores.** During their exchange both cores of each worker are busy, and a sample costs 6.8 µs where it costs 3.9 among three, most likely since all share the caches. The trainers take about 0.8 s of a core on top, an epoch.
+- **Cold, the device's requests.** In a slice of 12 MB a caller wants three samples of each of 16 tiles, so serving alone makes 81 requests a MB. Laying a column's tiles end to end would join those.
+  In a real slice a tile is many MB, and what counts is whether a column stays cached from its first caller to its last. That was not measured.
+- **A lone trainer** at 500 B takes 5.7 µs a sample through Python. It was not profiled.
