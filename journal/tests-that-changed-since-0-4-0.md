@@ -138,3 +138,14 @@ The mark and the judges are the same, and without the force the mark must not be
 
 `test_an_automatic_sender_that_withdraws_keeps_no_copy_that_a_drop_would_miss` failed once in CI. It held back one file of a sender's share until exactly two others were mirrored, but that share has four files.
 If the third was mirrored between two looks, the wait never ended. The launch then rightly went on without that sender, whose read had never been refused. The test now waits for all three, which is a state that lasts.
+
+## Scripts replace two seeds of rare races
+
+Changes of timing moved seeds 10220005007 and 2947000732 off their situations. Neither breaks a promise, and both still run in `seeds_that_once_failed_pass`. A search of 25 minutes on a busy machine found no new seed.
+Both tests keep their names, marks and judges, and now run scripts in `crates/sim/src/races.rs`. Each script must hit its mark under all of ten draws of the delays, and then release two more epochs.
+
+**A slice that was released before the last.** A trainer is down as epoch 1 is released, and then asks for epoch 2. It takes that back while word of epoch 2's release is held up. The worker checks its record with the master before it answers, so it hands over epoch 1 after it has heard of epoch 2.
+Two earlier scripts took the request back before the master had the worker's vote, and epoch 2 was then not released.
+
+**A founding that lost a race.** A master stops as soon as its ledger has an uncommitted founding, and the other is given `init`. The only worker is then wiped, and reaches only the first master. The old seed's masters raced within a launch; the script's job is started by hand.
+The script also demands that no ledger ends with another run than the one that won.

@@ -39,6 +39,7 @@ mod network;
 mod operator;
 mod pool;
 mod processes;
+pub mod races;
 mod random;
 mod readers;
 mod recording;

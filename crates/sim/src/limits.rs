@@ -20,8 +20,8 @@ use crate::{
 };
 
 /// Time enough for nodes to find a master, and for that to decide.
-const A_WHILE: Duration = Duration::from_secs(15);
-const FOR_GOOD: Duration = Duration::from_secs(3600);
+pub(crate) const A_WHILE: Duration = Duration::from_secs(15);
+pub(crate) const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 /// A partition leaves the standby with one worker of three, and an operator drops a sample there. The leader and the
 /// other two hear nothing of that, and a trainer of theirs restarts.
@@ -31,7 +31,7 @@ pub fn drop_behind_a_partition(is_forced: bool) -> Verdict {
     let mut scenario = Scenario { masters: 2, shares_a_ledger: false, ..job_of_three() };
     scenario.spec = scenario.spec.with_readers(3);
     scenario.spec.scheme = SchemeKind::Grid;
-    let mut world = World::resting_after_a_release(scenario)?;
+    let mut world = World::new(scenario, 0, Trace::default()).rest_after_a_release()?;
     let standby = world.standby()?;
 
     world.cut_off(&[standby, Host::Worker(1)], FOR_GOOD);
@@ -56,7 +56,7 @@ pub fn drop_behind_a_partition(is_forced: bool) -> Verdict {
 /// forced ballot from before it is the only excuse.
 pub fn upgrade_after_one_side_is_lost(is_forced: bool) -> Result<Marks, String> {
     let scenario = Scenario { masters: 2, shares_a_ledger: false, evict_after: FOR_GOOD, ..job_of_three() };
-    let mut world = World::resting_after_a_release(scenario)?;
+    let mut world = World::new(scenario, 0, Trace::default()).rest_after_a_release()?;
     let standby = world.standby()?;
 
     world.cut_off(&[standby, Host::Worker(1)], 2 * A_WHILE);
@@ -89,7 +89,7 @@ pub fn upgrade_after_one_side_is_lost(is_forced: bool) -> Result<Marks, String> 
 pub fn ask_again_after_the_ledger_is_lost(are_disks_put_back: bool) -> Verdict {
     let mut scenario = job_of_three();
     scenario.spec.spare = 0.0;
-    let mut world = World::resting_after_a_release(scenario)?;
+    let mut world = World::new(scenario, 0, Trace::default()).rest_after_a_release()?;
     let first_release = world.launcher.borrow().release.clone();
 
     // The last copies from before the second release have given up the first slice to make room.
@@ -135,7 +135,7 @@ pub fn bring_back_an_addition(is_ledger_restored: bool) -> Verdict {
     scenario.spec.scheme = SchemeKind::Grid;
     scenario.plan_changes();
     scenario.faults.clear();
-    let mut world = World::resting_after_a_release(scenario)?;
+    let mut world = World::new(scenario, 0, Trace::default()).rest_after_a_release()?;
     let master = Host::Master(0);
     let backup = world.ledger_store(master).saved.clone();
     let addition = world.addition().ok_or("script: there is nothing to add")?;
@@ -183,14 +183,13 @@ pub(crate) fn job_of_three() -> Scenario {
 
 impl World {
     /// Trainers have read the first epoch, and ask for no other.
-    fn resting_after_a_release(scenario: Scenario) -> Result<Self, String> {
-        let mut world = Self::new(scenario, 0, Trace::default());
-        world.launcher.borrow_mut().restless = false;
-        let is_released = world.run_until(world.now + A_WHILE, |world| world.releases() == 1)?;
-        world.launcher.borrow_mut().resting = true;
-        let is_read = world.run_until(world.now + A_WHILE, Self::all_have_read)?;
+    pub(crate) fn rest_after_a_release(mut self) -> Result<Self, String> {
+        self.launcher.borrow_mut().restless = false;
+        let is_released = self.run_until(self.now + A_WHILE, |world| world.releases() == 1)?;
+        self.launcher.borrow_mut().resting = true;
+        let is_read = self.run_until(self.now + A_WHILE, Self::all_have_read)?;
         ensure!(is_released && is_read, "script: the first epoch was not read");
-        Ok(world)
+        Ok(self)
     }
 
     /// The master of two that does not lead.

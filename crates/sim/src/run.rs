@@ -269,7 +269,7 @@ impl World {
         Ok(())
     }
 
-    fn finish(&mut self) -> Verdict {
+    pub fn finish(&mut self) -> Verdict {
         self.note(format_args!("all faults have ended"));
         let deadline = EPOCH_DEADLINE * self.scenario.slowdown;
         for _ in 0..EPOCHS_TO_FINISH {

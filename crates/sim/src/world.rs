@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// The least time between two turns of a process, so that one that spins still lets the clock move.
-const TURN: Duration = Duration::from_micros(20);
+pub const TURN: Duration = Duration::from_micros(20);
 
 pub enum Event {
     Arrive(End),

@@ -3,9 +3,11 @@
 //! A change of timing gives a seed another course, so each test names the marks that its job must hit. See
 //! [`reshuffle_marks`]. For a new test, put a `mark!` at the branch of the fix, where it makes a difference.
 
+use reshuffle_marks::Marks;
 use reshuffle_sim::{
     limits::upgrade_after_one_side_is_lost,
     long_waits::{PASS, read_on_after_a_wipe},
+    races::{take_back_a_request_for_a_later_epoch, wipe_a_worker_beside_a_lost_founding},
 };
 
 /// So many seeds are tried, from the test's own on, before the test asks for a new one.
@@ -48,6 +50,24 @@ fn a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade() {
     }
 }
 
+/// The script must hit the mark whatever the delays are.
+fn check_script(script: fn(u64) -> Result<Marks, String>, mark: &str) {
+    let all = Vec::from_iter((0..10).map(|seed| script(seed).map(|marks| marks.contains(mark))));
+    assert!(all.iter().all(|is_hit| *is_hit == Ok(true)), "{mark}, by seed: {all:#?}");
+}
+
+#[test]
+fn trainers_may_be_given_a_slice_that_was_released_before_the_last() {
+    let mark = "a worker serves a slice between the last that trainers had and the last release";
+    check_script(take_back_a_request_for_a_later_epoch, mark);
+}
+
+#[test]
+fn a_founding_that_lost_a_race_is_not_forced_on_the_run_that_won() {
+    let mark = "an operator empties a master whose founding lost a race";
+    check_script(wipe_a_worker_beside_a_lost_founding, mark);
+}
+
 macro_rules! situations {
     ($($test:ident: $seed:literal, $($mark:literal),+;)+) => {$(
         #[test]
@@ -86,8 +106,6 @@ situations! {
         1_583_016_438, "resent datagrams take an epoch past its usual deadline";
     a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed:
         28_519, "a failed opening of a store tears a copy";
-    trainers_may_be_given_a_slice_that_was_released_before_the_last:
-        10_220_005_007, "a worker serves a slice between the last that trainers had and the last release";
     a_lease_that_was_given_up_for_other_members_stays_revoked_when_the_members_change_back:
         11_220_000_763, "all ranks ask for their epoch again after the members have changed";
     a_wiped_worker_may_hear_what_its_trainers_hold_before_it_hears_of_its_launch:
@@ -156,8 +174,6 @@ situations! {
         30_000_000_032, "a read may wait for the end of a long pass in file order";
     a_repeated_sample_takes_no_more_disk_in_an_eviction:
         200_197_000_654, "an eviction leaves a fixed disk whose slice repeats a sample";
-    a_founding_that_lost_a_race_is_not_forced_on_the_run_that_won:
-        2_947_000_732, "an operator empties a master whose founding lost a race";
     a_job_goes_on_from_a_record_that_only_another_master_was_shown:
         14_210_000_766, "a master takes a record that was shown to another";
 }
