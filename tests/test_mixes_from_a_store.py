@@ -67,4 +67,5 @@ def test_the_first_of_many_epochs_waits_for_no_mirror(job, transport):  # noqa: 
         train(job.machines, epoch, samples)
     wait_until(lambda: len(job.mirrors()) > len(MEGABYTES) / 2, "senders have mirrors")
     finish(job.machines)
-    assert job.store.bytes <= 1.1 * job.bytes
+    # The seven epochs that were fetched may all have outrun the mirrors.
+    assert job.store.bytes <= 1.01 * job.bytes + 7 * 16 * (ROW_BYTES + 512)
