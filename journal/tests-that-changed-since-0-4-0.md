@@ -138,3 +138,29 @@ The mark and the judges are the same, and without the force the mark must not be
 
 `test_an_automatic_sender_that_withdraws_keeps_no_copy_that_a_drop_would_miss` failed once in CI. It held back one file of a sender's share until exactly two others were mirrored, but that share has four files.
 If the third was mirrored between two looks, the wait never ended. The launch then rightly went on without that sender, whose read had never been refused. The test now waits for all three, which is a state that lasts.
+
+## Races found by reading
+
+An engineer who wrote none of the new tests read them for races, logged how near each passing bound came, and ran them while their processes were stopped at random for up to 0.8 s.
+
+| Test | The race | Now, and why it is as strict |
+|---|---|---|
+| `test_with_little_spare_a_wiped_worker_…` | The cost varied from 1.22 to 1.97 slices with the moment of the wipe, against limits of 1 and 2. | The wipe waits until all spares are full. The upper limit is the same. The lower is 0.5, since the refill alone may rightly cost 0.9: it only shows that the wipe took effect. |
+| `test_an_early_start_gets_its_first_samples_at_once_…` | 64 reads had about a second to spare against a timed pass. | The store holds back all ranges after the 15th until the first samples have come. The same limits. |
+| `test_an_object_that_changes_stops_the_pass_…` | A sender that was a second ahead had read all of the object before it changed. | The object that is next asked for changes. |
+| `test_a_sender_that_slows_to_a_crawl_…` | Checking 300 MB counted towards the store's delay of 20 s. | The counts are taken first. |
+| `test_an_object_that_changes_before_it_is_mirrored_…` | A slow handler could change the object again after it was put back. | It changes once, under a lock. |
+| `test_a_store_that_throttles_is_read_once` | 13 requests had to come within 3 s. | The store refuses at least 13, for at least 3 s. |
+| `test_as_many_mirrors_are_kept_…`, `test_mirrors_give_way_as_the_disk_fills` | The next epoch could come before the counting began, or take room as the test filled the disk. | They wait for a request, and fill until it succeeds. |
+| `test_one_large_file_has_many_ranges_in_flight` | Eight requests had to come within 1 s. | The store answers once all have come. |
+| `test_a_machine_that_is_not_lost_keeps_its_place_…` | The third machine had 1 s to come, and the spare 1 s to come before the cut. | The last call is the usual 30 s, and the cut waits for the spare. The faults are the same. |
+| `test_after_a_failure_a_spare_awaits_the_next_launch` | If another command ended before the head's, the spare rightly took its place. | The head's ends first. |
+| `test_launch_losses.py` | The ranks had 2 s to leave a collective call. | It also waits until the master has heard all ask. |
+| `test_a_worker_that_is_left_out_stays` | The last look at `status` could come after the other trainer had timed out. | The trainers wait for 5 s and until that look. |
+| `test_a_launch_goes_on_while_an_automatic_sender_refuses_to_start` | The whole launch had 5 s to start. | The timeout is 10 s, and the sender fails for 16 s in place of 11. |
+| `test_a_refill_does_not_wait_for_a_sender_whose_store_hangs` | It waited only for the sender's name in `status`. | The sender must be live and sound. |
+| `test_read_ahead.py` | Hints yield to a late read, and the child gave its parent's hints 0.5 s. | Each read waits for its hints' thread to end. The cache must then be full at once, which is stricter. |
+| `test_threads.py` | Other reads counted as read-ahead, and earlier tests' threads had to have ended. | It also waits until the threads sleep, and counts only its own. |
+| `test_status_and_the_terminal_show_how_far_the_disks_have_filled` | A start that was 1.7 s late spoilt the first mean. | The same limits hold at half of the fill. |
+| `test_a_wait_in_the_only_epoch_…` | A rounded wait was compared with an exact time. | Both are rounded. |
+| `test_what_was_written_directly_is_durable_…` | A descriptor could close while it was looked at. | It looks again. |

@@ -161,12 +161,12 @@ def test_an_elastic_launch_goes_on_without_an_automatic_senders_machine(store, f
 
 
 def test_a_launch_goes_on_while_an_automatic_sender_refuses_to_start(store):
-    machines = [store.start(host, 2, "--launch-timeout", "5s") for host in "ab"]
+    machines = [store.start(host, 2, "--launch-timeout", "10s") for host in "ab"]
     train(machines, 0, store.samples)
     (manifest := machines[1].dir / "run-0/manifest").unlink()
     manifest.mkdir()
     machines[1].nodes()["sender"].send_signal(signal.SIGKILL)
-    wait_until(lambda: machines[1].log.read_text().count("starting s1 again") > 7, "it has tried for 5 s")
+    wait_until(lambda: machines[1].log.read_text().count("starting s1 again") > 8, "it has tried for 15 s")
     train(machines, 1, store.samples)
     finish(machines)
 

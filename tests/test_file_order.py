@@ -1,11 +1,14 @@
 """A first epoch under `peers` reads a store once, in large ranges, also under faults."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
+import re
 import signal
 import subprocess
+import threading
 
 import pytest
 
@@ -204,12 +207,22 @@ def test_a_mixture_with_an_addition_and_a_drop_is_read_once_by_new_disks(up, tmp
 
 
 def test_an_early_start_gets_its_first_samples_at_once_and_adds_under_a_tenth(job_on, large):
-    job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
+    job, have_their_first, ranges = job_on(large[0]), [], itertools.count(1)
+
+    def hold_the_later_ranges(request):
+        """So the first samples come before the pass ends, or never."""
+        first, last = map(int, re.findall(r"\d+", request.headers.get("Range", "0-0")))
+        if last - first > 1 << 20 and job.nodes.processes and next(ranges) > 15:
+            wait_until(lambda: len(have_their_first) == len(WORKERS), "all have their first samples")
+
+    for store in job.stores.values():
+        store.answer = hold_the_later_ranges
+    job.start(*SLOWLY, selection=TOKENS)
 
     def read_all(name):
         part = job.connect(name).epoch(0, PATIENCE_S, early_start=True)
         samples = [bytes(part[at]) for at in range(64)]
-        bytes_read_by_then = job.bytes_read()
+        have_their_first.append(bytes_read_by_then := job.bytes_read())
         samples += [bytes(part[at]) for at in range(64, len(part))]
         return bytes_read_by_then, list(zip(part.keys, samples, strict=True))
 
@@ -252,9 +265,10 @@ def test_a_sender_that_slows_to_a_crawl_is_not_waited_for(job_on, large):
         # The sender would wait longer than the test does, and only reports a store that has failed for good.
         job.stores["s1"].delay = lambda *_: 20
 
-    assert_delivered(job.first_epoch_with(slow_down), large[1])
+    parts = job.first_epoch_with(slow_down)
     assert job.stores["s1"].waiting > 0
     job.assert_one_pass(READ_AHEAD_BYTES)
+    assert_delivered(parts, large[1])
 
 
 def test_a_new_master_goes_on_with_the_pass(job_on, large):
@@ -278,9 +292,17 @@ def test_a_store_that_throttles_is_still_read_once(job_on, large):
 def test_an_object_that_changes_stops_the_pass_until_it_is_put_back(job_on, large):
     objects = dict(large[0])
     job = job_on(objects).start(*SLOWLY, selection=TOKENS)
+    first_request = threading.Lock()
+
+    def change_what_is_asked_for(request):
+        """Which objects are still to be read depends on the senders' speeds."""
+        if "Range" in request.headers and first_request.acquire(blocking=False):
+            name = request.path.rpartition("/")[2]
+            objects[name] = objects[name][: -(1 << 20)] + bytes(1 << 20)
 
     def change_and_put_back():
-        objects["1.bin"] = objects["1.bin"][: -(1 << 20)] + bytes(1 << 20)
+        for store in job.stores.values():
+            store.answer = change_what_is_asked_for
         wait_until(lambda: "changed after" in json.dumps(job.nodes.status()), "the job says why it waits")
         objects.update(large[0])
 

@@ -1,6 +1,8 @@
 """Ranks that wait for an epoch hear of a lost machine when a collective call would have, and no sooner."""
 
+import json
 import signal
+import subprocess
 import sys
 import time
 
@@ -44,12 +46,27 @@ def start(network, host, group_timeout_s=1800, **variables):
     return network.start(host, *flags, command=[sys.executable, "-c", TRAINER, group_timeout_s], **variables)
 
 
-def wait_in_a_group(machines, port):
+def wait_in_a_group(network, machines, port):
     for rank, machine in enumerate(machines):
         machine.tell(f"{port} {rank} {len(machines)}")
     for machine in machines:
         machine.await_line(f"group {port} waits")
-    time.sleep(2)  # An elastic `set_epoch` begins with a collective call.
+
+    def askers():
+        command = [
+            *network.prefix("a"),
+            "reshuffle",
+            "status",
+            "./a",
+            "--credentials",
+            "credentials",
+            "--json",
+        ]
+        return sum(it["asking"] == 0 for it in json.loads(subprocess.check_output(command))["workers"])
+
+    # An elastic `set_epoch` begins with a collective call.
+    wait_until(lambda: askers() >= len(machines), "all have asked")
+    time.sleep(2)
 
 
 def have_ended(machines, port):
@@ -59,25 +76,25 @@ def have_ended(machines, port):
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
 def test_waiting_ranks_hear_that_a_run_has_ended_and_the_job_goes_on_without_it(network, corpus, number):
     *others, lost = machines = [start(network, host) for host in "abc"]
-    wait_in_a_group(machines, 29500)
+    wait_in_a_group(network, machines, 29500)
     lost.process.send_signal(number)
     for machine in others:
         machine.await_line("group 29500 ends with MachineLost: the machine of worker w2 has left the launch")
     assert others[0].status()["members"] == ["w0", "w1", "w2"], "only the trainers' word evicts it"
-    wait_in_a_group(others, 29501)
+    wait_in_a_group(network, others, 29501)
     wait_until(lambda: others[0].status()["members"] == ["w0", "w1"], "it is evicted")
     assert have_ended(others, 29501) == [False, False]
 
 
 def test_a_loss_ends_the_wait_of_its_own_group_and_not_that_of_the_spare_which_has_its_name(network, corpus):
     *others, lost = machines = [start(network, host) for host in "abc"]
-    wait_in_a_group(machines, 29500)
+    wait_in_a_group(network, machines, 29500)
     spare = start(network, "d")
     lost.cut_power()
     spare.await_line("this machine is w2")
     for machine in others:
         machine.await_line("group 29500 ends with MachineLost")
-    wait_in_a_group([*others, spare], 29501)
+    wait_in_a_group(network, [*others, spare], 29501)
     time.sleep(2)
     assert have_ended([*others, spare], 29501) == [False] * 3
 
@@ -85,7 +102,7 @@ def test_a_loss_ends_the_wait_of_its_own_group_and_not_that_of_the_spare_which_h
 def test_a_rank_waits_on_if_its_failure_would_end_torchrun(network, corpus):
     restarts = {"TORCHELASTIC_MAX_RESTARTS": 1}
     machines = [start(network, it, TORCHELASTIC_RESTART_COUNT=int(it == "a"), **restarts) for it in "abc"]
-    wait_in_a_group(machines, 29500)
+    wait_in_a_group(network, machines, 29500)
     machines[2].cut_power()
     machines[1].await_line("group 29500 ends with MachineLost")
     time.sleep(3)
@@ -95,7 +112,7 @@ def test_a_rank_waits_on_if_its_failure_would_end_torchrun(network, corpus):
 @pytest.mark.slow
 def test_a_silence_ends_the_wait_at_the_groups_timeout_and_a_pause_of_half_a_minute_never(network, corpus):
     hasty, patient, lost = machines = [start(network, *it) for it in [("a", 5), ("b", 55), ("c", 5)]]
-    wait_in_a_group(machines, 29500)
+    wait_in_a_group(network, machines, 29500)
     lost.signal_all(signal.SIGSTOP)
     time.sleep(30)
     lost.signal_all(signal.SIGCONT)

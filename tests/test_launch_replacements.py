@@ -15,7 +15,9 @@ SOON = {"PET_RDZV_CONF": "last_call_timeout=1"}
 
 
 def start_elastic(network, host, machines, *flags):
-    return network.start(host, "--machines", machines, "--head", "a", *flags, **SOON)
+    """A launch that is to have its most machines keeps the usual last call, so that none comes late."""
+    last_call = {} if machines == "2:3" else SOON
+    return network.start(host, "--machines", machines, "--head", "a", *flags, **last_call)
 
 
 def test_a_replacement_takes_the_name_of_a_silent_machine_below_the_most(network, corpus):
@@ -32,7 +34,7 @@ def test_a_replacement_takes_the_name_of_a_silent_machine_below_the_most(network
 def test_a_machine_that_is_not_lost_keeps_its_place_beside_a_spare(network, corpus, fault):
     machines = [start_elastic(network, host, "2:3", "--machine-rank", at) for at, host in enumerate("abc")]
     train(machines, 0, corpus)
-    spare = start_elastic(network, "d", "2:3", "--machine-rank", 2)
+    (spare := start_elastic(network, "d", "2:3", "--machine-rank", 2)).await_line("is a spare")
     time.sleep(1)
     if fault == "cut":
         network.sh(None, "ip link set to-c nomaster; sleep 9.5; ip link set to-c master br0")
@@ -170,8 +172,11 @@ def test_a_spare_reports_no_success_if_other_machines_were_stopped_before_their_
 
 
 def test_after_a_failure_a_spare_awaits_the_next_launch(site, corpus):
-    machines, _, spare = launch_with_a_spare(site, corpus)
-    for machine in machines:
+    (head, *others), _, spare = launch_with_a_spare(site, corpus)
+    # While the head's command runs, the spare rightly takes the place of another that has failed.
+    head.tell("exit 1")
+    wait_until(lambda: "keep-command" not in head.nodes(), "its command has ended")
+    for machine in others:
         machine.tell("exit 1")
     assert spare.exit_code() == 2
     assert "gave up, at --launch-timeout" in spare.log.read_text()

@@ -3,7 +3,9 @@
 import re
 import signal
 import sys
+import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -56,17 +58,28 @@ def test_a_worker_that_is_left_out_stays(up, corpus, reason):
     if reason != "it is heard":
         cluster.signal("w2", signal.SIGSTOP)
 
+    def go_on(worker, _progress):
+        waiting.add(worker)
+        if has_looked.is_set():
+            raise InterruptedError
+
     def ask(worker):
-        with pytest.raises(reshuffle.Timeout):
-            cluster.connect(worker).epoch(0, 5, members=SURVIVORS, on_wait=lambda _: look())
+        with pytest.raises(InterruptedError):
+            cluster.connect(worker).epoch(0, PATIENCE_S, members=SURVIVORS, on_wait=partial(go_on, worker))
 
     def look():
-        awaited.append(cluster.status()["next"]["waiting_for"])
-        time.sleep(0.3)
+        """No trainer gives up before this has seen what they wait for."""
+        try:
+            wait_until(lambda: waiting == set(askers), "they ask")
+            time.sleep(5)
+            return cluster.status()["next"]["waiting_for"]
+        finally:
+            has_looked.set()
 
-    awaited = []
-    in_parallel(ask, ["w0"] if reason == "a trainer has hung up" else SURVIVORS)
-    assert ("w2 to join the others' process group" in awaited[-1]) == (reason == "it is heard")
+    askers = ["w0"] if reason == "a trainer has hung up" else SURVIVORS
+    waiting, has_looked = set(), threading.Event()
+    awaited, *_ = in_parallel(lambda step: step(), [look, *(partial(ask, it) for it in askers)])
+    assert ("w2 to join the others' process group" in awaited) == (reason == "it is heard")
     cluster.signal("w2", signal.SIGCONT)
     assert_whole(cluster.epoch(1), corpus)
 

@@ -1,5 +1,6 @@
 """The disks of the fault run lose exactly what a real one may, and refuse what they do not model."""
 
+import contextlib
 import errno
 import os
 import random
@@ -304,7 +305,9 @@ def test_what_was_written_directly_is_durable_once_it_is_released(disks, up, tmp
     def has_written_directly():
         descriptors = Path(f"/proc/{cluster.nodes['w1']['pid']}/fd").iterdir()
         # One is for cached I/O, one for direct reads, and one for direct writes.
-        return sum(it.resolve() == folder / "reshuffle.data" for it in descriptors) == 3
+        with contextlib.suppress(FileNotFoundError):  # another was closed meanwhile
+            return sum(it.readlink() == folder / "reshuffle.data" for it in descriptors) == 3
+        return False
 
     for epoch in range(4):
         assert_whole(cluster.epoch(epoch), corpus)

@@ -72,9 +72,10 @@ def test_status_and_the_terminal_show_how_far_the_disks_have_filled(site, corpus
     head, _ = machines = site.launch("ab", "--rate", f"{bits_per_second}bit")
     for machine in machines:
         machine.tell(0)
-    head.await_line("filling the disks for epoch 0")
-    assert re.search(r"filling the disks for epoch 0: \d+%" + PACE, head.log.read_text())
+    line = r"filling the disks for epoch 0: \d+%" + PACE
+    wait_until(lambda: re.search(line, head.log.read_text()), "the terminal shows it")
     assert re.search(r"% of epoch 0 sent, .*" + PACE, status_of(head.dir))
-    filling = head.status()["next"]
+    # By then a slow start has little weight in the mean.
+    filling = wait_until(lambda: (it := head.status()["next"])["sent"] > 0.5 and it, "half has been sent")
     assert filling["bytes_per_second"] * 8 == pytest.approx(bits_per_second, rel=0.5)
     assert filling["left_s"] == pytest.approx(14 * (1 - filling["sent"]), rel=0.5, abs=2)

@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 
+from cluster import wait_until
 from counted_bucket import SHARD_OF, TOKENS, counted_bucket, write_shards
 
 
@@ -35,6 +36,6 @@ def test_a_store_gives_the_samples_of_a_folder_in_one_pass_of_few_requests(
 
 def test_one_large_file_has_many_ranges_in_flight(tmp_path, monkeypatch):
     with counted_bucket(monkeypatch, {"0.bin": bytes(range(256)) * (1 << 18)}) as store:
-        store.delay = lambda *_: 1
+        store.delay = lambda *_: wait_until(lambda: store.most_waiting >= 8, "all are in flight") and 1
         digest(tmp_path / "manifest", "s3://bucket", *TOKENS)
     assert store.most_waiting == 8

@@ -33,6 +33,18 @@ def open_files():
     return names
 
 
+def threads():
+    return set(os.listdir("/proc/self/task"))
+
+
+def read_in_turn_with_the_hints(part, positions):
+    """Hints yield to a read that waits, and begin again only at a later read, which may be none."""
+    others = threads()
+    for position in positions:
+        assert len(part[position : position + 1][0]) == SAMPLE_BYTES
+        wait_until(lambda: threads() <= others, "the hints have ended")
+
+
 @pytest.fixture
 def cold(up):
     """A slice of which nothing is in the page cache, and its data file."""
@@ -49,8 +61,8 @@ def cold(up):
 
 def test_reads_in_order_bring_the_coming_samples_into_the_cache(cold):
     part, data = cold
-    assert len(part[:30]) == 30
-    wait_until(lambda: cached_share(data) > 0.9, "the slice has been read ahead")
+    read_in_turn_with_the_hints(part, range(30))
+    assert cached_share(data) > 0.9
 
 
 def test_reads_that_jump_about_read_nothing_ahead(cold):
@@ -66,15 +78,18 @@ def test_a_fork_during_hints_inherits_no_data_file_and_reads_ahead_itself(cold):
 
     def child():
         assert "reshuffle.data" not in open_files()
-        time.sleep(0.5)
+        assert hints_have_ended.wait(PATIENCE_S)
         with data.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        assert len(part[30:60]) == 30
-        wait_until(lambda: cached_share(data) > 0.9, "the slice has been read ahead")
+        read_in_turn_with_the_hints(part, range(30, 60))
+        assert cached_share(data) > 0.9
 
+    forks = multiprocessing.get_context("fork")
+    others, hints_have_ended = threads(), forks.Event()
     assert len(part[:30]) == 30
-    process = multiprocessing.get_context("fork").Process(target=child)
-    process.start()
+    (process := forks.Process(target=child)).start()
+    wait_until(lambda: threads() <= others, "the hints have ended")
+    hints_have_ended.set()
     process.join(2 * PATIENCE_S)
     assert process.exitcode == 0
 

@@ -10,6 +10,11 @@ from cluster import assert_whole, wait_until
 from memory_bucket import bucket
 
 
+def is_sending(cluster, sender):
+    nodes = cluster.status()["nodes"]
+    return any((it["name"], it["presence"], it.get("problem")) == (sender, "live", None) for it in nodes)
+
+
 @pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
 def test_a_refill_does_not_wait_for_a_sender_whose_store_hangs(up, monkeypatch, transport):
     corpus = {f"{number}.bin": random.Random(number).randbytes(400_000) for number in range(60)}
@@ -32,7 +37,7 @@ def test_a_refill_does_not_wait_for_a_sender_whose_store_hangs(up, monkeypatch, 
             cluster.restart("s1")
             cluster.epoch(0)
             cluster.epoch(1)
-            wait_until(lambda: "s1" in [it["name"] for it in cluster.status()["nodes"]], "both senders run")
+            wait_until(lambda: is_sending(cluster, "s1"), "both senders run")
             hangs.set()
             try:
                 cluster.wipe("w1")

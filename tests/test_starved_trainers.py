@@ -33,7 +33,7 @@ def test_a_wait_in_the_only_epoch_shows_while_it_lasts_and_after_the_job(up, tmp
     took_s = time.monotonic() - began
     wait_until(lambda: cluster.status()["epochs"], "the slice is whole")
     cluster.stop()
-    assert 1.5 < shown_read_wait_s(cluster) < took_s
+    assert 1.5 < shown_read_wait_s(cluster) <= round(took_s, 2)
     cluster.command("report", "--output", tmp_path / "report.html")
     assert f"{shown_read_wait_s(cluster):.2f} s</b>waited in reads" in (tmp_path / "report.html").read_text()
 

@@ -1,5 +1,6 @@
 """A job reads a store once, on small disks and under faults. Mirrors give way to the worker."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -157,7 +158,8 @@ def test_as_many_mirrors_are_kept_as_leave_the_worker_its_room(job, has_a_manife
     job.store.answer = lambda request: asked.add(len(job.objects[request.path.split("/")[-1]]))
     job.train(1)
     assert GOES_BACK in job.machines[0].log.read_text()
-    assert asked
+    # Epoch 1 may have come before the counting began.
+    wait_until(lambda: asked, "a later epoch goes back to the store")
     assert len(asked) <= len(MEGABYTES) - len(job.mirrors())
 
 
@@ -213,8 +215,15 @@ def test_mirrors_give_way_as_the_disk_fills(job):
     job.launch("--senders", 4, *RELAY)
     job.train(0)
     before, disk = len(job.mirrors("b")), job.site.folder / "b"
-    with (disk / "checkpoint").open("wb") as file:
-        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - 100_000)
+
+    def fill():
+        """It fails if the worker reserves room at the same moment."""
+        with (disk / "checkpoint").open("wb") as file, contextlib.suppress(OSError):
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disk).free - 100_000)
+            return True
+        return False
+
+    wait_until(fill, "the disk is full")
     wait_until(lambda: len(job.mirrors("b")) < before, "mirrors are deleted")
     job.train(1, 2)
     job.machines[1].await_line("to keep room for the worker")
@@ -283,7 +292,9 @@ def test_a_store_that_throttles_is_read_once(job):
     flags, refused = job.manifest(), []
 
     def throttle(request):
-        if "Range" in request.headers and (not refused or time.monotonic() < refused[0] + 3):
+        if "Range" in request.headers and (
+            len(refused) <= len(MEGABYTES) or time.monotonic() < refused[0] + 3
+        ):
             refused.append(time.monotonic())
             return 503, b"<Error><Code>SlowDown</Code></Error>", {}
         return None
@@ -297,14 +308,16 @@ def test_a_store_that_throttles_is_read_once(job):
 
 def test_an_object_that_changes_before_it_is_mirrored_is_named_and_waited_for(job):
     flags, sound = job.manifest(), job.objects["11.tar"]
-    job.launch("--senders", 4, *RELAY, *flags)
-    job.store.answer = lambda request: None if "Range" not in request.headers else change()
+    changes, one_at_a_time = {"11.tar": tar_of(random_rows(99, MEGABYTES[11], ROW_BYTES))}, threading.Lock()
 
-    def change():
-        job.store.answer, job.objects["11.tar"] = (
-            lambda _: None,
-            tar_of(random_rows(99, MEGABYTES[11], ROW_BYTES)),
-        )
+    def change_once(request):
+        if "Range" in request.headers:
+            with one_at_a_time:
+                job.objects |= changes
+                changes.clear()
+
+    job.store.answer = change_once
+    job.launch("--senders", 4, *RELAY, *flags)
 
     def put_back_once_named():
         logs = lambda: job.site.folder.glob("*/*/logs/s*.log")  # noqa: E731

@@ -8,6 +8,7 @@ import pickle
 import random
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from itertools import chain, islice, pairwise
 from pathlib import Path
@@ -57,13 +58,13 @@ def planned(dataset, corpus):
 
 
 def reading_threads():
-    names = []
+    """{id: state}"""
+    states = {}
     for task in Path("/proc/self/task").iterdir():
-        try:
-            names.append((task / "comm").read_text().strip())
-        except OSError:
-            continue
-    return names.count("reshuffle-read")
+        with suppress(OSError):
+            _, is_reading, rest = (task / "stat").read_text().partition("(reshuffle-read) ")
+            states |= {task.name: rest[0]} if is_reading else {}
+    return states
 
 
 def bytes_read():
@@ -75,6 +76,8 @@ def await_read_ahead(loader, corpus):
     before, first = bytes_read(), next(loader)
     size = sum(map(len, corpus.values()))
     wait_until(lambda: bytes_read() - before >= size, "the threads have read ahead")
+    # Lists and the lease count among those bytes, so the last run may still be under way.
+    wait_until(lambda: set(reading_threads().values()) <= {"S"}, "the threads sleep")
     return first
 
 
@@ -189,17 +192,18 @@ def test_a_fork_goes_on_from_where_the_threads_were_reading(up, corpus):
 
 
 def test_the_threads_end_with_their_epoch_or_dataset(up):
-    gc.collect()
-    wait_until(lambda: reading_threads() == 0, "the threads of earlier tests have ended")
-    dataset = dataset_at(up(1))
+    def own_threads():
+        return len(reading_threads().keys() - of_earlier_tests)
+
+    of_earlier_tests, dataset = reading_threads().keys(), dataset_at(up(1))
     for epoch in range(1, 4):
         next(batches(dataset))
-        wait_until(lambda: reading_threads() == 3, "only this epoch's threads run")
+        wait_until(lambda: own_threads() == 3, "only this epoch's threads run")
         dataset.set_epoch(epoch)
     next(batches(dataset))
     del dataset
     gc.collect()
-    wait_until(lambda: reading_threads() == 0, "the threads have ended")
+    wait_until(lambda: own_threads() == 0, "the threads have ended")
 
 
 def test_a_stream_reads_ahead_in_a_private_job(tmp_path, corpus):
