@@ -158,9 +158,10 @@ An engineer who wrote none of the new tests read them for races, logged how near
 | `test_launch_losses.py` | The ranks had 2 s to leave a collective call. | It also waits until the master has heard all ask. |
 | `test_a_worker_that_is_left_out_stays` | The last look at `status` could come after the other trainer had timed out. | The trainers wait for 5 s and until that look. |
 | `test_a_launch_goes_on_while_an_automatic_sender_refuses_to_start` | The whole launch had 5 s to start. | The timeout is 10 s, and the sender fails for 16 s in place of 11. |
-| `test_a_refill_does_not_wait_for_a_sender_whose_store_hangs` | It waited only for the sender's name in `status`. | The sender must be live and sound. |
+| `test_a_refill_does_not_wait_for_a_sender_whose_store_hangs` | The good sender could send all of the refill before the other asked its store. | The good store answers only once the other has been asked. |
 | `test_read_ahead.py` | Hints yield to a late read, and the child gave its parent's hints 0.5 s. | Each read waits for its hints' thread to end. The cache must then be full at once, which is stricter. |
 | `test_threads.py` | Other reads counted as read-ahead, and earlier tests' threads had to have ended. | It also waits until the threads sleep, and counts only its own. |
 | `test_status_and_the_terminal_show_how_far_the_disks_have_filled` | A start that was 1.7 s late spoilt the first mean. | The same limits hold at half of the fill. |
 | `test_a_wait_in_the_only_epoch_…` | A rounded wait was compared with an exact time. | Both are rounded. |
 | `test_what_was_written_directly_is_durable_…` | A descriptor could close while it was looked at. | It looks again. |
+| The tests with `launch_with_a_spare` | A line that comes after 3 s used up half of the launch's timeout. | They wait for the head's port. |

@@ -130,12 +130,17 @@ def test_a_worker_with_no_name_takes_its_folders_or_else_the_hosts(nodes, corpus
     assert names_and_keys() == before
 
 
+def is_listened_on(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
 def launch_with_a_spare(site, corpus):
     def start(host):
         return site.start(host, "--machines", "2:3", "--head", "127.0.0.1", "--launch-timeout", "6s")
 
     machines = [start("a")]
-    machines[0].await_line("1 of 2:3")
+    wait_until(lambda: is_listened_on(site.port - 1), "the first is the head")
     machines += [start("b"), start("c")]
     names = train(machines, 0, corpus)
     (spare := start("d")).await_line("is a spare")

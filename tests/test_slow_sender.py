@@ -26,9 +26,12 @@ def test_a_refill_does_not_wait_for_a_sender_whose_store_hangs(up, monkeypatch, 
             held_up.append(request.path)
             is_over.wait()
 
+    def let_the_other_ask_first(_request):
+        wait_until(lambda: held_up or not hangs.is_set(), "the other sender has asked")
+
     with bucket(monkeypatch, objects, interfere=interfere):
         bad_store = os.environ["AWS_ENDPOINT_URL"]
-        with bucket(monkeypatch, objects):
+        with bucket(monkeypatch, objects, interfere=let_the_other_ask_first):
             # With so little spare, peers have next to nothing of the lost slice.
             flags = ["--transport", transport, "--senders", 2, "--spare", 0.1]
             cluster = up(3, *flags, corpus="s3://bucket/data")
