@@ -7,6 +7,7 @@ import pytest
 
 from cluster import PATIENCE_S, Cluster, in_parallel, output_of, wait_until, write_corpus
 from launches import assert_refused_by_all, finish
+from open_bugs import bug_shows
 from recipes import command
 from test_bad_input import assert_refused
 from test_job_names import WORKERS, nodes  # noqa: F401
@@ -73,7 +74,7 @@ def assert_no_early_repeat(epochs, samples):
 def test_a_relaunch_changes_the_mix_of_an_epoch_that_was_released(tmp_path, line, samples, more):
     with Cluster(None, tmp_path / "run", 2, *line, *more, *FIRST) as job:
         before = [read(job, epoch, samples) for epoch in range(3)]
-        assert "75.0% of samples" in job.log.read_text()
+        assert "75.6% of samples" in job.log.read_text()
     with Cluster(None, tmp_path / "run", 2, *line, *more, *THEN, *FIRST) as job:
         after = before[:2] + [read(job, epoch, samples) for epoch in range(2, 5)]
         rows = [(epoch, rows) for epoch, _, rows in job.connect("w0").job().mixes]
@@ -142,12 +143,36 @@ def test_machines_must_have_the_same_rows_however_they_were_typed(site, line, sa
 
     head, other = launch(*FIRST)
     other.await_line("waiting for a head with this machine's settings")
+    assert "--mix=code=3,math=0,web=9 --mix=code=0,math=6,web=6@2ep" in other.log.read_text()
     head.cut_power()
     other.cut_power()
     site.new_port()
     machines = launch("--mix", "math=50,web=50,code=0@2ep", "--mix", "code=0.25,math=0,web=0.75")
     assert sources_of(train(machines, 2, samples)) == {"web", "math"}
     finish(machines)
+
+
+def test_the_refusal_of_another_first_mix_names_the_jobs_own(site, line, samples):
+    machines = site.launch("a", "--job", "j", *line, *FIRST, RESHUFFLE_CORPUS="")
+    train(machines, 0, samples)
+    finish(machines)
+    other = site.launch("a", "--job", "j", *line, "--mix", "web=1,code=1,math=0", RESHUFFLE_CORPUS="")
+    assert_refused_by_all(other, f"--epoch-samples 48 {' '.join(FIRST)}")
+
+
+def test_a_late_change_sends_no_sample_again_that_a_peer_holds(tmp_path):
+    line = [it for name in "ab" for it in ("--source", f"{name}=synthetic:samples=320,size=1000,sigma=0")]
+    line += ["--readers", 4, "--epoch-samples", 400, "--transport", "peers", "--mix", "a=4,b=1"]
+    with Cluster(None, tmp_path / "run", 4, *line) as job:
+        for epoch in range(6):
+            job.epoch(epoch)
+    with Cluster(None, tmp_path / "run", 4, *line, "--mix", "a=1,b=4@5ep") as job:
+        for epoch in 5, 6:
+            job.epoch(epoch)
+        wait_until(lambda: job.status()["epochs"][-1]["epoch"] == 6, "it counts")
+        sent = sum(it["payload_bytes"] for it in job.status()["epochs"])
+    with bug_shows():
+        assert sent <= 1.05 * 640_000
 
 
 def test_a_view_has_its_own_sources_to_mix(up, tmp_path, corpus):
@@ -186,9 +211,18 @@ def test_plan_gives_each_sources_share_of_the_bytes_and_its_passes(line, samples
     assert (first["last_epoch"], then["first_epoch"], then["last_epoch"]) == (1, 2, None)
     assert [it["passes_after"] for it in first["sources"] if it["name"] == "code"] == [1.0]
     math = next(it for it in then["sources"] if it["name"] == "math")
-    assert (math["sample_share"], math["passes_an_epoch"]) == (0.5, 0.6)
+    assert (round(math["sample_share"], 4), math["passes_an_epoch"]) == (0.4896, 0.6)
     assert math["byte_share"] == pytest.approx(0.8, abs=0.03)
     assert "0.60 passes an epoch" in output_of(*plan)
+
+
+def test_plan_counts_no_hole_in_a_share():
+    line = [f"--source={name}=synthetic:samples={count},size=100" for name, count in [("a", 640), ("b", 80)]]
+    printed = output_of(
+        "plan", "--workers", 2, *line, "--readers", 64, "--epoch-samples", 256, "--mix", "a=1,b=1"
+    )
+    assert "b  38.5% of samples" in printed
+    assert "18.8% of those places are holes" in printed
 
 
 def test_bench_checks_the_slices_of_each_mix(line):

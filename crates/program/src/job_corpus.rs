@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeSet, fs::File, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{
-    Adding, CorpusError, IndexOptions, JobSource, Location, Manifest, NewFiles, key_under, locate,
+    Adding, CorpusError, IndexOptions, JobSource, KeyList, Location, Manifest, NewFiles, key_under, locate,
+    quoted,
 };
 use reshuffle_plan::{JobSpec, Label, SampleId, grid::Addition};
 use reshuffle_vetting::Verdicts;
@@ -147,6 +148,27 @@ impl JobManifests {
         kept.chain(cached).flat_map(|path| Manifest::open(&path)).find(|it| it.digest() == addition.digest)
     }
 
+    /// An added source's manifest from the cache, or from beside one of these places. It writes no file that a job uses.
+    /// It fails only if a store does not answer.
+    pub fn added_beside(
+        firsts: &[ManifestPlace],
+        addition: &Addition,
+    ) -> Result<Option<Manifest>, CorpusError> {
+        let cached = CorpusSpec::from_args(&addition.flags).map(|it| cached_path(&it, addition.digest));
+        let kept = firsts
+            .iter()
+            .flat_map(ManifestPlace::through_links)
+            .map(|it| it.beside(&suffix(addition.digest)));
+        for place in cached.map(ManifestPlace::Path).into_iter().chain(kept) {
+            match place.open_privately() {
+                Ok(manifest) if manifest.digest() == addition.digest => return Ok(Some(manifest)),
+                Err(error) if error.is_transient() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
     /// A path may mean another file on this machine than on the master's.
     pub fn is_at(&self, place: &ManifestPlace) -> bool {
         matches!(place, ManifestPlace::Url(_))
@@ -238,6 +260,21 @@ impl JobManifests {
                 manifest.label(own_id).map(|own| Label { sample, key: key_under(name, &own.key), ..own })
             }
         }
+    }
+
+    /// Fails if one of these words, which follow tabs in the list, is a key. It would be ignored, as a source is.
+    pub fn rule_out_keys_after_tabs(&self, list: &KeyList, words: Vec<(Vec<u8>, u64)>) -> Result<()> {
+        let (words, lines): (Vec<_>, Vec<_>) = words.into_iter().unzip();
+        let found = if words.is_empty() { Vec::new() } else { self.find_keys(&words)? };
+        let keys = found.iter().zip(lines.iter().zip(&words)).filter(|it| it.0.is_some());
+        let Some((&line, key)) = keys.map(|it| it.1).min() else { return Ok(()) };
+        bail!(
+            "{} has the key {} after a tab in {}, where a source would be, so nothing has changed; write one key on \
+             each line",
+            list.name(),
+            quoted(key),
+            list.place(line)
+        )
     }
 
     /// The training sample that has each key, if any. It reads only the sources that the keys name.
