@@ -165,3 +165,4 @@ An engineer who wrote none of the new tests read them for races, logged how near
 | `test_a_wait_in_the_only_epoch_…` | A rounded wait was compared with an exact time. | Both are rounded. |
 | `test_what_was_written_directly_is_durable_…` | A descriptor could close while it was looked at. | It looks again. |
 | The tests with `launch_with_a_spare` | A line that comes after 3 s used up half of the launch's timeout. | They wait for the head's port. |
+| The bounds on bytes in `test_file_order.py` | At a load of 250 on 32 cores the master gave a sender up as slow, and 1.16 passes were read. Any stall of some seconds near the end can do that. | **Looser on a busy machine:** one sender's read-ahead is allowed for each that the master's log calls slow, if a node's thread has waited 0.25 s for a core. Otherwise the same. |

@@ -13,7 +13,15 @@ import threading
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, Nodes, free_port, in_parallel, output_of, wait_until
+from cluster import (
+    PATIENCE_S,
+    Nodes,
+    free_port,
+    in_parallel,
+    longest_wait_for_a_core_s,
+    output_of,
+    wait_until,
+)
 from counted_bucket import ROW_BYTES, TOKENS, counted_bucket, random_rows, tar_of
 from launches import finish, train
 
@@ -98,8 +106,14 @@ class Job:
     def requests(self):
         return sum(store.requests for store in self.stores.values())
 
-    def assert_one_pass(self, more_bytes=0):
-        assert self.bytes_read() <= 1.05 * self.corpus_bytes + more_bytes
+    def lost_bytes(self, *lost):
+        """What these senders had read ahead, and so had any that was given up as slow on a busy machine."""
+        slow = re.findall(r"sender (\w+) is slow", (self.nodes.folder / "m.log").read_text())
+        is_busy = any(longest_wait_for_a_core_s(it.pid) > 0.25 for it in self.nodes.processes.values())
+        return READ_AHEAD_BYTES * len({*lost, *slow * is_busy})
+
+    def assert_one_pass(self, *lost):
+        assert self.bytes_read() <= 1.05 * self.corpus_bytes + self.lost_bytes(*lost)
         assert self.requests() <= 0.3 * self.corpus_bytes / 1e6
 
     def first_epoch_with(self, fault):
@@ -135,7 +149,7 @@ def test_uneven_shards_are_read_once_in_a_jobs_life(job_on, flags, has_manifest)
     job = job_on(objects).start(*flags, has_manifest=has_manifest)
     for epoch in (0, 1, 5):
         assert_delivered(job.nodes.epoch(epoch), samples)
-    assert job.bytes_read() <= 1.05 * job.corpus_bytes
+    assert job.bytes_read() <= 1.05 * job.corpus_bytes + job.lost_bytes()
     # Every node that has no manifest lists the bucket first.
     assert job.requests() <= 0.3 * job.corpus_bytes / 1e6 + 10 * (not has_manifest)
 
@@ -170,7 +184,7 @@ def test_the_validation_split_comes_beside_a_pass_in_file_order(job_on):
     job = job_on(objects | held_objects).start(selection=("--validation", "val/*"))
     assert_delivered(job.nodes.epoch(0), samples)
     assert_delivered({name: job.connect(name).validation(PATIENCE_S) for name in WORKERS}, held_out)
-    assert job.bytes_read() <= 1.05 * job.corpus_bytes
+    assert job.bytes_read() <= 1.05 * job.corpus_bytes + job.lost_bytes()
     assert job.requests() <= 0.3 * job.corpus_bytes / 1e6 + len(held_out)
 
 
@@ -229,7 +243,7 @@ def test_an_early_start_gets_its_first_samples_at_once_and_adds_under_a_tenth(jo
     results = in_parallel(read_all, WORKERS)
     assert sorted(pair for _, pairs in results for pair in pairs) == sorted(large[1].items())
     assert max(bytes_read for bytes_read, _ in results) < 0.7 * job.corpus_bytes
-    assert job.bytes_read() <= 1.1 * job.corpus_bytes
+    assert job.bytes_read() <= 1.1 * job.corpus_bytes + job.lost_bytes()
     assert job.requests() <= len(large[1]) / 10
 
 
@@ -255,7 +269,7 @@ def test_a_launch_sends_its_copies_before_any_trainer_asks(site, monkeypatch, ep
 def test_the_others_finish_the_pass_of_a_sender_that_is_lost(job_on, large, number):
     job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
     assert_delivered(job.first_epoch_with(lambda: job.nodes.processes["s1"].send_signal(number)), large[1])
-    job.assert_one_pass(READ_AHEAD_BYTES)
+    job.assert_one_pass("s1")
 
 
 def test_a_sender_that_slows_to_a_crawl_is_not_waited_for(job_on, large):
@@ -267,7 +281,7 @@ def test_a_sender_that_slows_to_a_crawl_is_not_waited_for(job_on, large):
 
     parts = job.first_epoch_with(slow_down)
     assert job.stores["s1"].waiting > 0
-    job.assert_one_pass(READ_AHEAD_BYTES)
+    job.assert_one_pass("s1")
     assert_delivered(parts, large[1])
 
 
