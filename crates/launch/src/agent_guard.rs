@@ -79,7 +79,7 @@ pub struct AgentGuard {
     store_timeout: Duration,
     head: Streak,
     masters: Streak,
-    /// Until the hold begins: when the head or a master was last heard.
+    /// Until the hold begins: when the head was last heard, or a master while the store was in reach.
     heard_at: Uptime,
     is_held: bool,
     probed_at: Uptime,
@@ -106,14 +106,14 @@ impl AgentGuard {
         self.hear(now, vouches);
     }
 
+    /// A master may be on this side of a cut, so its word counts only once a probe has reached the store.
     pub fn hear_a_master(&mut self, now: Uptime) {
-        let vouches = self.masters.extend(now, HOLD_AFTER) >= MASTER_VOUCHES_AFTER;
-        self.hear(now, vouches);
+        self.masters.extend(now, HOLD_AFTER);
     }
 
-    fn hear(&mut self, now: Uptime, vouches: bool) {
-        if vouches || now < self.heard_at + HOLD_AFTER {
-            self.heard_at = now;
+    fn hear(&mut self, at: Uptime, vouches: bool) {
+        if vouches || at < self.heard_at + HOLD_AFTER {
+            self.heard_at = self.heard_at.max(at);
         }
     }
 
@@ -124,22 +124,25 @@ impl AgentGuard {
         head_silence: Duration,
         probe: impl FnOnce() -> Store,
     ) -> Treatment {
+        // The hold itself must not wait for a probe.
+        let is_hold_due = !self.is_held && now >= self.heard_at + HOLD_AFTER;
+        if !is_hold_due && head_silence >= HEADS_WORDS_COME_WITHIN && now >= self.probed_at + PROBE_WITHIN {
+            self.probed_at = now;
+            let Streak { first, last } = self.masters;
+            match probe() {
+                Store::Reached => self.hear(last, last - first >= MASTER_VOUCHES_AFTER),
+                Store::Unreachable if self.is_held => self.cut_for = self.cut_for.max(head_silence),
+                Store::Unreachable => {}
+                Store::Gone => (self.heard_at, self.cut_for) = (now, Duration::ZERO),
+            }
+        }
         if now < self.heard_at + HOLD_AFTER {
             let is_doomed =
                 self.cut_for >= self.store_timeout.saturating_sub(LAST_TRY_BEFORE_TIMEOUT).max(HOLD_AFTER);
             (self.is_held, self.cut_for) = (false, Duration::ZERO);
             return if is_doomed { Treatment::Restart } else { Treatment::Run };
         }
-        // The hold itself must not wait for a probe.
-        let was_held = std::mem::replace(&mut self.is_held, true);
-        if was_held && head_silence >= HEADS_WORDS_COME_WITHIN && now >= self.probed_at + PROBE_WITHIN {
-            self.probed_at = now;
-            match probe() {
-                Store::Reached => {}
-                Store::Unreachable => self.cut_for = self.cut_for.max(head_silence),
-                Store::Gone => (self.heard_at, self.cut_for) = (now, Duration::ZERO),
-            }
-        }
+        self.is_held = true;
         // It would have waited once for its question, and once more to close the rendezvous.
         if self.cut_for >= self.store_timeout.saturating_mul(2) { Treatment::Kill } else { Treatment::Hold }
     }
@@ -194,12 +197,14 @@ mod tests {
             (49, &[Run, Hold], &[Hold, Run]),
             (51, &[Run, Hold], &[Hold, Restart, Run]),
         ];
-        for (cut_s, during, after) in outcomes {
-            let mut machine = Machine::new();
-            assert_eq!(machine.spend(cut_s, false, false, Unreachable), during);
-            assert_eq!(machine.spend(3, true, true, Reached), after);
+        for hears_master in [false, true] {
+            for (cut_s, during, after) in outcomes {
+                let mut machine = Machine::new();
+                assert_eq!(machine.spend(cut_s, false, hears_master, Unreachable), during);
+                assert_eq!(machine.spend(3, true, true, Reached), after);
+            }
+            assert_eq!(Machine::new().spend(121, false, hears_master, Unreachable), [Run, Hold, Kill]);
         }
-        assert_eq!(Machine::new().spend(121, false, false, Unreachable), [Run, Hold, Kill]);
     }
 
     #[test]
@@ -217,8 +222,8 @@ mod tests {
 
     #[test]
     fn a_silent_head_alone_holds_no_agent_for_long() {
-        assert_eq!(Machine::new().spend(200, false, true, Unreachable), [Run]);
-        assert_eq!(Machine::new().spend(12, false, false, Gone), [Run, Hold, Run]);
+        assert_eq!(Machine::new().spend(200, false, true, Reached), [Run]);
+        assert_eq!(Machine::new().spend(200, false, false, Gone), [Run]);
         let mut machine = Machine::new();
         machine.spend(20, false, false, Unreachable);
         assert_eq!(machine.spend(11, false, true, Reached), [Hold]);
