@@ -55,6 +55,7 @@ mod share_sizes;
 mod sharing;
 mod source;
 mod staging;
+mod stripe;
 mod synthetic;
 pub mod vet;
 mod view;
