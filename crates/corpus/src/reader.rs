@@ -24,9 +24,9 @@ use crate::{
     manifest::{Entry, Files, StagedFile},
     open_files::{OpenFiles, UnsharedFile, prefetch},
     progress::ProgressMeter,
+    sharing::Deal,
     source::{self, File, Patience, Source, Stamp, Storage},
     staging::{Aside, LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, is_zeros, restore},
-    sharing::Deal,
     stripe::Stripe,
 };
 
@@ -162,7 +162,10 @@ impl FileCorpus {
     /// A mirror is made only while mirrors have room.
     fn mirror(&self, file: &File, meter: &ProgressMeter) -> Result<(), CorpusError> {
         let locked = self.staging.lock_shared(self.source.location())?;
-        download_mirror(Input { stripe: self.own_stripe(&file.path), ..Input::new(self.patient_source(), file, meter) }, &locked)?;
+        download_mirror(
+            Input { stripe: self.own_stripe(&file.path), ..Input::new(self.patient_source(), file, meter) },
+            &locked,
+        )?;
         self.take_up(&file.path, &self.mirror_of(file))
     }
 
@@ -182,8 +185,10 @@ impl FileCorpus {
 
     /// Whether the staging folder has a copy of each file that could have one. Only some hundred mirrors are looked for.
     pub fn needs_no_other_copies(&self) -> bool {
-        let has_copy =
-            |id| self.find(SampleId(id)).is_ok_and(|(_, it)| it.is_staged() || it.may_be_mirrored_here() && it.mirror().exists());
+        let has_copy = |id| {
+            self.find(SampleId(id))
+                .is_ok_and(|(_, it)| it.is_staged() || it.may_be_mirrored_here() && it.mirror().exists())
+        };
         self.files.staged.iter().all(|staged| self.staging.holds(&staged.copy))
             && (!self.may_have_mirrors() || evenly_spaced(self.manifest.sizes().samples()).all(has_copy))
     }

@@ -52,7 +52,9 @@ pub fn divide_stripe(input: Input, context: Context, sink: &mut dyn Sink) -> Res
     let (mut reader, mut block) = (input.reader(), [0; BLOCK_BYTES as usize]);
     loop {
         reader.read_exact(&mut block)?;
-        if part.start == 0 || &block[257..262] == b"ustar" && has_good_checksum(Header::from_byte_slice(&block)) {
+        if part.start == 0
+            || &block[257..262] == b"ustar" && has_good_checksum(Header::from_byte_slice(&block))
+        {
             break;
         }
         part.start += BLOCK_BYTES;
@@ -66,10 +68,16 @@ pub fn divide_stripe(input: Input, context: Context, sink: &mut dyn Sink) -> Res
 }
 
 /// Ends with the second sample that begins after the `part`.
-fn divide_part(reader: impl BufRead, part: Range<u64>, context: Context, sink: &mut dyn Sink) -> Result<Found, FormatError> {
+fn divide_part(
+    reader: impl BufRead,
+    part: Range<u64>,
+    context: Context,
+    sink: &mut dyn Sink,
+) -> Result<Found, FormatError> {
     let mut beyond = 0;
     let Context { encoding, is_indexed, .. } = context;
-    let mut shard = Shard { reader, is_indexed, position: part.start, archive_start: 0, zeros: 0, last_nonzero: 0 };
+    let mut shard =
+        Shard { reader, is_indexed, position: part.start, archive_start: 0, zeros: 0, last_nonzero: 0 };
     let (mut current, mut stems) = (None::<Sample>, FxHashSet::<Box<[u8]>>::default());
     let (mut fields, mut left_out, mut watch) = (FxHashSet::default(), 0, EndWatch::default());
     while let Some(member) = shard.next_file()? {

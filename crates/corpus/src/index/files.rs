@@ -209,9 +209,19 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
             };
             let (context, checkpoint) =
                 (&|file: &File| Context { conversions, ..context(file) }, &checkpoint);
-            let gathering =
-                Gathering { sharing, deal, source, room_for_mirrors: room, context, checkpoint, on_part, stripe: None };
+            let gathering = Gathering {
+                sharing,
+                deal,
+                source,
+                room_for_mirrors: room,
+                context,
+                checkpoint,
+                on_part,
+                stripe: None,
+            };
+            crate::trial_phase("listed");
             (indexed, files) = gathering.run(files)?;
+            crate::trial_phase("gathered");
         }
         for (threads, files) in passes(source, files, selection) {
             indexed.extend(on_threads(threads, files, read)?);

@@ -93,9 +93,12 @@ impl ShardedCorpus for FileShards {
 
     fn scan(&self, found: &mut dyn FnMut(SampleId, usize, u64)) -> Result<(), ReadError> {
         let FileCorpus { manifest, files, .. } = &*self.corpus;
-        let first_shards = Vec::from_iter(files.tallies.iter().scan(0, |next, (file, _)| {
-            Some(std::mem::replace(next, *next + self.stripes_of(file)))
-        }));
+        let first_shards = Vec::from_iter(
+            files
+                .tallies
+                .iter()
+                .scan(0, |next, (file, _)| Some(std::mem::replace(next, *next + self.stripes_of(file)))),
+        );
         let place_of = |Entry { key, place, .. }| {
             let (path, offset) = place.map(|place| (&key[..place.path_bytes], place.offset))?;
             Some((files.tallies.binary_search_by(|(file, _)| file.path[..].cmp(path)).ok()?, offset))
@@ -106,7 +109,11 @@ impl ShardedCorpus for FileShards {
                 let (shard, offset) = place.ok_or_else(|| manifest.damaged_at(sample))?;
                 let file = &files.tallies[shard].0;
                 let stripe = Stripe::at(offset, file.stamp.bytes.max(1), self.stripes_of(file));
-                found(sample, first_shards[shard] + stripe.number, offset - stripe.range(file.stamp.bytes).start);
+                found(
+                    sample,
+                    first_shards[shard] + stripe.number,
+                    offset - stripe.range(file.stamp.bytes).start,
+                );
             }
         }
         Ok(())

@@ -21,7 +21,8 @@ impl Deal {
         let files = Vec::from_iter(files);
         let all_bytes = files.iter().map(|it| it.stamp.bytes).fold(0, u64::saturating_add);
         let is_striped = |it: &&&File| {
-            FileKind::of(&it.path, format) == FileKind::Tar && Stripe::is_called_for(it.stamp.bytes, all_bytes, senders)
+            FileKind::of(&it.path, format) == FileKind::Tar
+                && Stripe::is_called_for(it.stamp.bytes, all_bytes, senders)
         };
         let striped = FxHashSet::from_iter(files.iter().filter(is_striped).map(|it| it.path.clone()));
         let files = files.into_iter().filter(|it| !striped.contains(&it.path));

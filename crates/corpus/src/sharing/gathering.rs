@@ -19,11 +19,11 @@ use super::{
 use crate::{
     CorpusError, default_manifest_path,
     formats::{Context, Extent},
-    manifest::Tally,
-    stripe::Stripe,
     hashing::{Checkpoint, IndexedFile, SMALL_FILE_BYTES, passes},
+    manifest::Tally,
     parallel::on_threads,
     source::{File, Source},
+    stripe::Stripe,
 };
 
 const MOST_LINKS_TO_A_SENDER: usize = 32;
@@ -108,7 +108,8 @@ impl Gathering<'_> {
     fn gather_stripes(&self, peers: &[Arc<Peer>], file: &File) -> Result<Option<IndexedFile>, CorpusError> {
         let selection = (self.context)(file).selection;
         // In the checkpoint a stripe would pass for its file.
-        let log = &Checkpoint::nameless(&default_manifest_path(self.source.location(), selection), selection)?;
+        let log =
+            &Checkpoint::nameless(&default_manifest_path(self.source.location(), selection), selection)?;
         let gather = |number: usize| {
             let stripe = Some(Stripe { number, of: peers.len() });
             let context = &|file: &File| (self.context)(file);
@@ -125,8 +126,11 @@ impl Gathering<'_> {
             for range in &part.parts {
                 own.extend(log.read(range)?);
             }
-            let first = samples.last().map_or(Some(0), |end| own.iter().position(|it| it == end).map(|at| at + 1));
-            let Some(first) = first.filter(|_| part.note.left_out == 0 && part.note.excluded == 0) else { return Ok(None) };
+            let first =
+                samples.last().map_or(Some(0), |end| own.iter().position(|it| it == end).map(|at| at + 1));
+            let Some(first) = first.filter(|_| part.note.left_out == 0 && part.note.excluded == 0) else {
+                return Ok(None);
+            };
             samples.extend(own.drain(first..));
             last = Some(part);
         }
@@ -214,7 +218,14 @@ impl Gathering<'_> {
             let Context { listed, conversions, exclusions, max_bad_rows, .. } = (self.context)(file);
             let (conversion, excluded) =
                 (conversions.get(&file.path).cloned(), exclusions.get(&file.path).cloned());
-            Task { file: file.clone(), listed: listed.cloned(), conversion, excluded, max_bad_rows, stripe: self.stripe }
+            Task {
+                file: file.clone(),
+                listed: listed.cloned(),
+                conversion,
+                excluded,
+                max_bad_rows,
+                stripe: self.stripe,
+            }
         };
         let method = Method { corpus, selection, partitioning: partitioning.clone(), encoding, token_bytes };
         (method, files.iter().map(task).collect())

@@ -122,7 +122,11 @@ type Answer = Vec<(Supply, Vec<u8>)>;
 impl Others {
     fn holder_of(&self, sample: &FileSample) -> usize {
         let is_live = |sender: usize| sender == self.own || !self.peers[sender].is_lost();
-        sample.stripe().filter(|&it| is_live(it)).or_else(|| self.deal.holder(sample.path(), is_live)).unwrap_or(self.own)
+        sample
+            .stripe()
+            .filter(|&it| is_live(it))
+            .or_else(|| self.deal.holder(sample.path(), is_live))
+            .unwrap_or(self.own)
     }
 
     fn may_be_here(&self, holder: usize) -> bool {
@@ -369,7 +373,9 @@ impl Corpus for SharedCorpus {
         // A mirror comes through one port, whereas all senders can take ranges of a file that is far over a share.
         let is_small = |file: &&File| file.stamp.bytes <= corpus.bytes() / senders * 3 / 2;
         let is_own = |file: &&File| others.deal.holder(&file.path, |_| true) == Some(others.own);
-        let files = corpus.shards_worth_mirrors().filter(|it| others.deal.is_striped(&it.path) || is_small(it) && is_own(it));
+        let files = corpus
+            .shards_worth_mirrors()
+            .filter(|it| others.deal.is_striped(&it.path) || is_small(it) && is_own(it));
         self.shelf
             .expect(demand, if demand == Demand::AllSoon { files.cloned().collect() } else { Vec::new() });
     }

@@ -16,14 +16,14 @@ use reshuffle_wire::{
 };
 
 use super::{
-    ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
+    ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, assignment,
     automatic::AutomaticSenders,
     awake::AwakeClock,
     caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
     running::{Participant, Patience, Running},
     shares::Shares,
-    succession,
+    succession, tick,
 };
 use crate::place::JobMarks;
 
@@ -471,7 +471,7 @@ impl Machine for Head {
         if now < self.decide_at {
             return self.decide_at;
         }
-        self.decide_at = now + TICK;
+        self.decide_at = now + tick();
         let now = self.clock.read(now);
         for (link, answer) in self.decide(now) {
             let told = &mut self.callers.get_mut(&link).expect("only callers are answered").told;
