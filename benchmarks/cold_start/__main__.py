@@ -50,7 +50,6 @@ def parse() -> argparse.Namespace:
     add("--rivals-python", default=sys.executable, help="one that has the other loaders")
     add("--timeout-s", type=float, default=600)
     add("--json", action="store_true", help="print each run as a line of JSON")
-    add("--variants", nargs="+", default=["TRIAL_NONE"], help="variables that are set in turn")
     add("--scratch", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -151,13 +150,7 @@ class Bench:
         read = sum(it["samples"][0] for it in trainers)
         # Streaming repeats a few samples, to give all ranks as many.
         assert self.samples <= read < self.samples + args.machines, f"{loader} gave {read} of {self.samples}"
-        phases = {}
-        for rank in ranks:
-            lines = (self.root / f"{rank}.log").read_text().splitlines()
-            for _, name, at in dict((it.split()[1], it.split()) for it in lines[::-1] if it.startswith("PHASE ")).values():
-                phases[name] = max(phases.get(name, 0), float(at) - began)
         return {
-            **dict(sorted(phases.items(), key=lambda it: it[1])),
             "loader": loader,
             "command_s": max(it["started"] for it in trainers) - began,
             "imported_s": max(it["imported"] for it in trainers) - began,
@@ -205,13 +198,8 @@ def main() -> None:
         process.stdout.readline()
         bench.prepare()
         for loader in args.loaders * args.runs:
-            for variant in args.variants:
-                bench.env |= {variant: "1", "TRIAL_PHASES": "1"}
-                runs.append(run := bench.run(loader))
-                del bench.env[variant]
-                names = "met listed store_ended_s gathered indexed told spawned master effect command_s imported_s met_s epoch_0_s passes requests_per_mb"
-                cells = [f"{run[it]:.2f}" if it in run else "-" for it in names.split()]
-                print(args.machines, args.shards, int(args.manifest), variant[6:], *cells, flush=True)
+            runs.append(bench.run(loader))
+            print(json.dumps(runs[-1]), file=sys.stdout if args.json else sys.stderr, flush=True)
     if not args.json:
         print_table(runs, trains=args.train_s > 0)
 

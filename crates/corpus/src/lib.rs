@@ -55,7 +55,6 @@ mod share_sizes;
 mod sharing;
 mod source;
 mod staging;
-mod stripe;
 mod synthetic;
 pub mod vet;
 mod view;
@@ -93,12 +92,3 @@ pub use staging::{
 };
 pub use synthetic::Synthetic;
 pub use view::{Lists, ViewDraft};
-
-/// Prints when a launch reaches a phase, for benchmarks/cold_start.
-pub fn trial_phase(name: &str) {
-    if std::env::var_os("TRIAL_PHASES").is_some() {
-        let line =
-            format!("PHASE {name} {}\n", std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
-        eprint!("{line}");
-    }
-}

@@ -24,10 +24,8 @@ use crate::{
     manifest::{Entry, Files, StagedFile},
     open_files::{OpenFiles, UnsharedFile, prefetch},
     progress::ProgressMeter,
-    sharing::Deal,
     source::{self, File, Patience, Source, Stamp, Storage},
     staging::{Aside, LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, is_zeros, restore},
-    stripe::Stripe,
 };
 
 /// For a disk, or a corpus that is generated. A few threads always pay, since some wait for reads.
@@ -44,8 +42,6 @@ pub struct FileCorpus {
     open_files: OpenFiles,
     /// A source that waits out a store's outages, so that a mirror goes on from where it stopped.
     patient_source: OnceLock<Option<Box<dyn Source>>>,
-    /// Which stripe this sender holds, and of which files.
-    pub stripes: OnceLock<(Stripe, Deal)>,
 }
 
 pub struct FileSample<'a> {
@@ -68,18 +64,7 @@ impl FileCorpus {
             staging.free_abandoned_room();
         }
         let (aside, patient_source) = Default::default();
-        Self { source, files, staging, aside, open_files, manifest, patient_source, stripes: OnceLock::new() }
-    }
-
-    pub fn own_stripe(&self, path: &[u8]) -> Option<Stripe> {
-        self.stripes.get().filter(|(_, deal)| deal.is_striped(path)).map(|it| it.0)
-    }
-
-    fn mirror_of(&self, file: &File) -> PathBuf {
-        match self.own_stripe(&file.path) {
-            Some(stripe) => self.staging.mirror_of(&stripe.as_file(file)),
-            None => self.staging.mirror_of(file),
-        }
+        Self { source, files, staging, aside, open_files, manifest, patient_source }
     }
 
     fn patient_source(&self) -> &dyn Source {
@@ -156,17 +141,14 @@ impl FileCorpus {
 
     /// `file` is as it was indexed.
     pub fn mirror_if_missing(&self, file: &File, meter: &ProgressMeter) -> Result<(), CorpusError> {
-        if self.mirror_of(file).exists() { Ok(()) } else { self.mirror(file, meter) }
+        if self.staging.mirror_of(file).exists() { Ok(()) } else { self.mirror(file, meter) }
     }
 
     /// A mirror is made only while mirrors have room.
     fn mirror(&self, file: &File, meter: &ProgressMeter) -> Result<(), CorpusError> {
         let locked = self.staging.lock_shared(self.source.location())?;
-        download_mirror(
-            Input { stripe: self.own_stripe(&file.path), ..Input::new(self.patient_source(), file, meter) },
-            &locked,
-        )?;
-        self.take_up(&file.path, &self.mirror_of(file))
+        download_mirror(Input::new(self.patient_source(), file, meter), &locked)?;
+        self.take_up(&file.path, &self.staging.mirror_of(file))
     }
 
     /// Reads the file at `path` from the `copy` that has just been made.
@@ -178,17 +160,15 @@ impl FileCorpus {
     /// The paths of the shards of which the staging folder has a copy.
     pub fn files_with_copies(&self) -> impl Iterator<Item = &[u8]> {
         let staged = self.files.staged.iter().filter(|it| it.copy.bytes > 0 && self.staging.holds(&it.copy));
-        let is_mirrored = |file: &&File| self.is_worth_mirrors() && self.mirror_of(file).exists();
+        let is_mirrored = |file: &&File| self.is_worth_mirrors() && self.staging.mirror_of(file).exists();
         let mirrored = self.files.tallies.iter().map(|(file, _)| file).filter(is_mirrored);
         staged.map(|it| &it.file).chain(mirrored).map(|file| &file.path[..])
     }
 
     /// Whether the staging folder has a copy of each file that could have one. Only some hundred mirrors are looked for.
     pub fn needs_no_other_copies(&self) -> bool {
-        let has_copy = |id| {
-            self.find(SampleId(id))
-                .is_ok_and(|(_, it)| it.is_staged() || it.may_be_mirrored_here() && it.mirror().exists())
-        };
+        let has_copy =
+            |id| self.find(SampleId(id)).is_ok_and(|(_, it)| it.is_staged() || it.mirror().exists());
         self.files.staged.iter().all(|staged| self.staging.holds(&staged.copy))
             && (!self.may_have_mirrors() || evenly_spaced(self.manifest.sizes().samples()).all(has_copy))
     }
@@ -216,18 +196,7 @@ impl FileSample<'_> {
     }
 
     fn mirror(&self) -> PathBuf {
-        self.corpus.mirror_of(&self.as_indexed())
-    }
-
-    /// The number of the stripe in which it begins, if its file has any.
-    pub fn stripe(&self) -> Option<usize> {
-        let own = self.corpus.own_stripe(self.path())?;
-        Some(Stripe::at(self.range.start, self.file_bytes(), own.of).number)
-    }
-
-    pub fn may_be_mirrored_here(&self) -> bool {
-        let held = self.corpus.own_stripe(self.path()).map(|it| it.held(self.file_bytes()));
-        held.is_none_or(|held| held.start <= self.range.start && self.range.end <= held.end)
+        self.corpus.staging.mirror_of(&self.as_indexed())
     }
 
     pub fn path(&self) -> &[u8] {
@@ -363,9 +332,6 @@ impl FileSample<'_> {
 
     fn open_on_disk(&self, may_be_mirrored: bool) -> Option<Arc<fs::File>> {
         let FileCorpus { source, files, staging, open_files, .. } = self.corpus;
-        if !self.may_be_mirrored_here() {
-            return None;
-        }
         let open = || match files.staged_file(&self.file.path) {
             Some(staged) => fs::File::open(staging.path_of(&staged.copy)).ok(),
             None if may_be_mirrored => fs::File::open(self.mirror()).ok(),

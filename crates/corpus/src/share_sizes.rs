@@ -96,11 +96,6 @@ impl ShareSizes {
         let deals = Vec::from_iter(self.0.iter().map(|shares| deal(shares.len())));
         for (file, size) in files {
             for (shares, deal) in self.0.iter_mut().zip(&deals) {
-                if deal.is_striped(&file.path) {
-                    let bytes = size.mirror_bytes / shares.len() as u64;
-                    shares.iter_mut().for_each(|it| it.mirror_bytes += bytes);
-                    continue;
-                }
                 let share = &mut shares[deal.holder(&file.path, |_| true).expect("every sender is live")];
                 share.staged_bytes = share.staged_bytes.saturating_add(size.staged_bytes);
                 share.mirror_bytes = share.mirror_bytes.saturating_add(size.mirror_bytes);

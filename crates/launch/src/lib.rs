@@ -160,7 +160,6 @@ impl Launch {
             self.make_room_for_the_worker(&need, &start)?;
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
-            reshuffle_corpus::trial_phase("spawned");
             let outcome = session.run();
             (has_begun, was_signalled) = (session.has_begun(), session.was_signalled());
             is_dispensable = session.is_dispensable();

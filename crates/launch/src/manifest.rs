@@ -178,7 +178,6 @@ impl Launch {
                 show_bytes(sizes.bytes())
             ));
         }
-        reshuffle_corpus::trial_phase("indexed");
         Ok(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job })
     }
 

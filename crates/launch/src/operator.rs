@@ -75,7 +75,7 @@ impl Lookout {
         thread::spawn(move || {
             let (mut pause, mut has_told_of_end, mut is_led) = (FIRST_PAUSE, false, false);
             for turn in 0.. {
-                thread::sleep(if super::rendezvous::is_quick() { FIRST_PAUSE } else { record.pause(pause) });
+                thread::sleep(record.pause(pause));
                 pause = (pause * 5 / 4).min(LOOK_EVERY);
                 let now = shared.lock().expect("nothing panics under it").clone();
                 // Without a leader it looks at each turn. Otherwise two outages could pass for one long one.

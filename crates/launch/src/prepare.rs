@@ -121,7 +121,6 @@ impl Launch {
     ) -> Result<Option<(Start, Clearing, Option<Manifest>)>> {
         let mut found = Findings::default();
         let Some(mut start) = self.await_the_others(meeting, &mut found)? else { return Ok(None) };
-        reshuffle_corpus::trial_phase("told");
         found.placeholder = None;
         // A machine that comes late has not read the corpus, and can do without the nodes that need that.
         let is_late = start.is_late();
@@ -382,7 +381,6 @@ impl Launch {
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
         }
-        reshuffle_corpus::trial_phase("met");
         if preparation.surveys {
             return Ok(self.await_the_survey(found));
         }

@@ -212,8 +212,6 @@ impl<'a> Session<'a> {
     /// Returns its exit code, unless it is to be tried again.
     fn try_command(&mut self) -> Result<Option<u8>> {
         (self.situation.has_begun, self.situation.is_command_running) = (true, true);
-        reshuffle_corpus::trial_phase("effect");
-        super::rendezvous::slow_down();
         self.attendee.report(Stage::Running);
         if self.start.was_unnamed && self.record.name().is_some() {
             _ = self.launch.folder.record(&self.record);
@@ -388,7 +386,6 @@ impl<'a> Session<'a> {
         self.has_told_of_end = has_told_of_end;
         self.take_status(status);
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
-        reshuffle_corpus::trial_phase("master");
         self.awaited.clone_from(&best.awaited);
         if best.awaited.is_none() {
             self.situation.is_rejoining &= best.has_missed_the_epoch;

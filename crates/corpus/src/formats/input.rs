@@ -12,7 +12,6 @@ use crate::{
     file_kind::split_compression,
     progress::ProgressMeter,
     source::{File, RemoteSource, Source},
-    stripe::Stripe,
 };
 
 /// A file may unpack to so many times its size, plus the largest sample. Text reaches about 10, and gzip's
@@ -35,13 +34,11 @@ pub struct Input<'a> {
     pub is_in_question: Option<&'a AtomicBool>,
     pub on_read: Option<OnRead<'a>>,
     pub reads_ahead: bool,
-    /// The only part that is read.
-    pub stripe: Option<Stripe>,
 }
 
 impl<'a> Input<'a> {
     pub fn new(source: &'a dyn Source, file: &'a File, meter: &'a ProgressMeter<'a>) -> Self {
-        Self { source, file, meter, is_in_question: None, on_read: None, reads_ahead: true, stripe: None }
+        Self { source, file, meter, is_in_question: None, on_read: None, reads_ahead: true }
     }
 
     /// For a reader that may stop early. It asks a store for nothing before that is needed.
@@ -52,10 +49,6 @@ impl<'a> Input<'a> {
     /// The store from which to read ahead, if there is one.
     pub(super) fn store(self) -> Option<&'a dyn RemoteSource> {
         self.source.remote().filter(|_| self.reads_ahead)
-    }
-
-    pub fn span(self) -> Range<u64> {
-        self.stripe.map_or(0..self.size(), |it| it.held(self.size()))
     }
 
     pub fn size(self) -> u64 {
@@ -79,7 +72,7 @@ impl<'a> Input<'a> {
 
     pub fn reader(self) -> Box<dyn BufRead + 'a> {
         if self.store().is_some() {
-            return Box::new(Ranges::through(self, self.span()));
+            return Box::new(Ranges::new(self, std::iter::once(0..self.size())));
         }
         let capacity = self.size().min(self.source.scan_bytes() as u64) as usize;
         Box::new(BufReader::with_capacity(capacity, Sequential { input: self, position: 0 }))

@@ -65,7 +65,6 @@ pub fn divide(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Fou
             FileKind::Arrow => found.schema = arrow_ipc::divide(input, context, sink)?,
             FileKind::Mds => found.schema = Some(mds::divide(input, context.listed, columns, sink)?),
             FileKind::Jsonl => found = jsonl::divide(input.decompressed()?, context, sink)?,
-            FileKind::Tar if input.stripe.is_some() => found = tar::divide_stripe(input, context, sink)?,
             FileKind::Tar => found = tar::divide(input.reader(), context, sink)?,
             // A cut would have broken the compression, so how the tar file ends is no sign of one.
             FileKind::CompressedTar => {

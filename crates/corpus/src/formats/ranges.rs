@@ -74,13 +74,6 @@ impl<'a> Ranges<'a> {
         ranges
     }
 
-    /// For going through one part, from its start.
-    pub fn through(input: Input<'a>, part: Range<u64>) -> Self {
-        let mut ranges = Self::new(input, [part.clone()]);
-        ranges.position = part.start;
-        ranges
-    }
-
     /// A reader for a format that starts at its footer. A file that takes one request is read whole.
     pub fn from_footer(input: Input<'a>) -> Self {
         let size = input.size();

@@ -3,7 +3,7 @@
 //! A sample's bytes are those entries as they lie in the shard, headers and padding included. So one ranged read
 //! fetches it, and any tar reader splits it into fields.
 
-use std::{io::BufRead, ops::Range};
+use std::io::BufRead;
 
 use rustc_hash::FxHashSet;
 use tar::{EntryType, Header};
@@ -12,7 +12,7 @@ use super::{
     Context, Encoding, Found,
     entry_edges::EntryEdges,
     error::FormatError,
-    input::{Input, read_pieces},
+    input::read_pieces,
     sink::Sink,
     tar_end::{EndWatch, Padding},
 };
@@ -43,41 +43,8 @@ const REPACK: &str = "repack it from inside its folder with `tar --sort=name --d
                       --hard-dereference`, or make each tar one sample with --format files";
 
 pub fn divide(reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Result<Found, FormatError> {
-    divide_part(reader, 0..u64::MAX, context, sink)
-}
-
-/// Begins at the first block that looks like a header, so its samples count only once they meet the last stripe's.
-pub fn divide_stripe(input: Input, context: Context, sink: &mut dyn Sink) -> Result<Found, FormatError> {
-    let mut part = input.stripe.expect("the caller has looked").range(input.size());
-    let (mut reader, mut block) = (input.reader(), [0; BLOCK_BYTES as usize]);
-    loop {
-        reader.read_exact(&mut block)?;
-        if part.start == 0
-            || &block[257..262] == b"ustar" && has_good_checksum(Header::from_byte_slice(&block))
-        {
-            break;
-        }
-        part.start += BLOCK_BYTES;
-    }
-    let found = divide_part(std::io::Read::chain(&block[..], &mut reader), part, context, sink)?;
-    // The mirror needs the rest. The reader ends with an error where its part does.
-    while let Ok(bytes @ 1..) = reader.fill_buf().map(<[u8]>::len) {
-        reader.consume(bytes);
-    }
-    Ok(found)
-}
-
-/// Ends with the second sample that begins after the `part`.
-fn divide_part(
-    reader: impl BufRead,
-    part: Range<u64>,
-    context: Context,
-    sink: &mut dyn Sink,
-) -> Result<Found, FormatError> {
-    let mut beyond = 0;
     let Context { encoding, is_indexed, .. } = context;
-    let mut shard =
-        Shard { reader, is_indexed, position: part.start, archive_start: 0, zeros: 0, last_nonzero: 0 };
+    let mut shard = Shard { reader, is_indexed, position: 0, archive_start: 0, zeros: 0, last_nonzero: 0 };
     let (mut current, mut stems) = (None::<Sample>, FxHashSet::<Box<[u8]>>::default());
     let (mut fields, mut left_out, mut watch) = (FxHashSet::default(), 0, EndWatch::default());
     while let Some(member) = shard.next_file()? {
@@ -101,10 +68,6 @@ fn divide_part(
         {
             sink.end_sample(SampleName::Stem(ended.stem), ended.start)?;
             fields.clear();
-            beyond += u32::from(ended.start >= part.end);
-            if beyond == 2 {
-                return Ok(Found { left_out, ..Found::default() });
-            }
         }
         if current.is_none() && !stems.insert(stem.into()) {
             let problem = format!("has the files of sample {} apart from each other", printable(stem));

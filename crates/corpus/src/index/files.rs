@@ -209,19 +209,9 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
             };
             let (context, checkpoint) =
                 (&|file: &File| Context { conversions, ..context(file) }, &checkpoint);
-            let gathering = Gathering {
-                sharing,
-                deal,
-                source,
-                room_for_mirrors: room,
-                context,
-                checkpoint,
-                on_part,
-                stripe: None,
-            };
-            crate::trial_phase("listed");
+            let gathering =
+                Gathering { sharing, deal, source, room_for_mirrors: room, context, checkpoint, on_part };
             (indexed, files) = gathering.run(files)?;
-            crate::trial_phase("gathered");
         }
         for (threads, files) in passes(source, files, selection) {
             indexed.extend(on_threads(threads, files, read)?);
@@ -327,11 +317,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         options.staging.as_deref().filter(|it| shares.is_some() && it.exists()).map(StagingFolder::new);
     if let Some(staging) = staging.or_else(|| own_share.as_ref()?.lock(source.location(), meter).ok()) {
         staging.keep_only(&files.staged);
-        let own = shares.as_ref().and_then(|(sharing, deal)| Some((sharing.own_stripe()?, deal)));
-        let stripes = Vec::from_iter(indexed.iter().filter_map(|it| {
-            own.filter(|(_, deal)| deal.is_striped(&it.file.path)).map(|(stripe, _)| stripe.as_file(&it.file))
-        }));
-        staging.keep_only_mirrors_of(indexed.iter().map(|it| &it.file).chain(&stripes));
+        staging.keep_only_mirrors_of(indexed.iter().map(|it| &it.file));
     }
     // After a touch the manifest stays, and so does the checkpoint, which vouches for the files' new stamps.
     if let Some(old) = old.as_ref().filter(|old| old.path() == path)

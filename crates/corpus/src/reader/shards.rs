@@ -15,7 +15,6 @@ use crate::{
     manifest::{Entry, batches_of_ids},
     sharing::{Deal, SharedCorpus},
     source::File,
-    stripe::Stripe,
 };
 
 /// Two samples are read in one request unless more than this lies between them. So a sparse choice of samples reads
@@ -50,7 +49,7 @@ impl ShardedCorpus for FileShards {
     }
 
     fn shard_count(&self) -> usize {
-        self.corpus.files.tallies.iter().map(|(file, _)| self.stripes_of(file)).sum()
+        self.corpus.files.tallies.len()
     }
 
     fn shards(&self) -> Vec<Shard> {
@@ -71,34 +70,11 @@ impl ShardedCorpus for FileShards {
                 is_being_copied: coming.contains(&file.path[..]),
             }
         };
-        let mut shards = Vec::new();
-        for (file, tally) in &files.tallies {
-            let whole = shard(file, tally.count);
-            let Some(own) = corpus.own_stripe(&file.path) else {
-                shards.push(whole);
-                continue;
-            };
-            shards.extend((0..own.of).map(|number| {
-                let range = Stripe { number, ..own }.range(file.stamp.bytes);
-                Shard {
-                    bytes: range.end - range.start,
-                    holder: Some(number as u32),
-                    has_copy: whole.has_copy && number == own.number,
-                    is_being_copied: whole.is_being_copied && number == own.number,
-                }
-            }));
-        }
-        shards
+        files.tallies.iter().map(|(file, tally)| shard(file, tally.count)).collect()
     }
 
     fn scan(&self, found: &mut dyn FnMut(SampleId, usize, u64)) -> Result<(), ReadError> {
         let FileCorpus { manifest, files, .. } = &*self.corpus;
-        let first_shards = Vec::from_iter(
-            files
-                .tallies
-                .iter()
-                .scan(0, |next, (file, _)| Some(std::mem::replace(next, *next + self.stripes_of(file)))),
-        );
         let place_of = |Entry { key, place, .. }| {
             let (path, offset) = place.map(|place| (&key[..place.path_bytes], place.offset))?;
             Some((files.tallies.binary_search_by(|(file, _)| file.path[..].cmp(path)).ok()?, offset))
@@ -107,13 +83,7 @@ impl ShardedCorpus for FileShards {
             let places: Vec<_> = manifest.entries(ids.clone())?.into_par_iter().map(place_of).collect();
             for (sample, place) in ids.map(SampleId).zip(places) {
                 let (shard, offset) = place.ok_or_else(|| manifest.damaged_at(sample))?;
-                let file = &files.tallies[shard].0;
-                let stripe = Stripe::at(offset, file.stamp.bytes.max(1), self.stripes_of(file));
-                found(
-                    sample,
-                    first_shards[shard] + stripe.number,
-                    offset - stripe.range(file.stamp.bytes).start,
-                );
+                found(sample, shard, offset);
             }
         }
         Ok(())
@@ -145,10 +115,6 @@ impl ShardedCorpus for FileShards {
 }
 
 impl FileShards {
-    fn stripes_of(&self, file: &File) -> usize {
-        self.corpus.own_stripe(&file.path).map_or(1, |it| it.of)
-    }
-
     /// Waits for as long as the mirror is on its way. `None` if it then lacks any of the samples.
     fn read_from_the_mirror(&self, samples: &[SampleId]) -> Option<RangeReads> {
         let read = |&sample: &SampleId| {

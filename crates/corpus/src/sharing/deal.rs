@@ -2,10 +2,10 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
-use crate::{Format, file_kind::FileKind, manifest::Files, source::File, stripe::Stripe};
+use crate::{Format, file_kind::FileKind, manifest::Files, source::File};
 
 /// Each shard, from the largest down, goes to the sender with the fewest bytes so far. Other files go by a hash of their
 /// path. A lost sender's files are spread over the rest by rendezvous hashing, so no other file moves.
@@ -13,19 +13,10 @@ pub struct Deal {
     senders: usize,
     /// By the hash of a shard's path.
     holders: FxHashMap<u64, usize>,
-    striped: FxHashSet<Vec<u8>>,
 }
 
 impl Deal {
     pub fn new<'a>(files: impl Iterator<Item = &'a File>, format: Format, senders: usize) -> Self {
-        let files = Vec::from_iter(files);
-        let all_bytes = files.iter().map(|it| it.stamp.bytes).fold(0, u64::saturating_add);
-        let is_striped = |it: &&&File| {
-            FileKind::of(&it.path, format) == FileKind::Tar
-                && Stripe::is_called_for(it.stamp.bytes, all_bytes, senders)
-        };
-        let striped = FxHashSet::from_iter(files.iter().filter(is_striped).map(|it| it.path.clone()));
-        let files = files.into_iter().filter(|it| !striped.contains(&it.path));
         // Staged files come first, since a manifest need not list the others.
         let rank = |file: &File| {
             let kind = FileKind::of(&file.path, format);
@@ -41,11 +32,7 @@ impl Deal {
             *load = load.saturating_add(bytes);
             Some((path, *sender))
         };
-        Self { senders, holders: shards.into_iter().filter_map(deal).collect(), striped }
-    }
-
-    pub fn is_striped(&self, path: &[u8]) -> bool {
-        self.striped.contains(path)
+        Self { senders, holders: shards.into_iter().filter_map(deal).collect() }
     }
 
     /// The deal under which these files were indexed.

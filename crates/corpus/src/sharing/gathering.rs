@@ -17,13 +17,11 @@ use super::{
     view::Sharing,
 };
 use crate::{
-    CorpusError, default_manifest_path,
-    formats::{Context, Extent},
+    CorpusError,
+    formats::Context,
     hashing::{Checkpoint, IndexedFile, SMALL_FILE_BYTES, passes},
-    manifest::Tally,
     parallel::on_threads,
     source::{File, Source},
-    stripe::Stripe,
 };
 
 const MOST_LINKS_TO_A_SENDER: usize = 32;
@@ -42,8 +40,6 @@ pub struct Gathering<'a> {
     pub checkpoint: &'a Checkpoint,
     /// Is called with each part as it comes.
     pub on_part: &'a (dyn Fn(&IndexedFile) -> Result<(), CorpusError> + Sync),
-    /// The only part of the files that is asked for.
-    pub stripe: Option<Stripe>,
 }
 
 /// What has become of a file that was asked for.
@@ -61,13 +57,6 @@ impl Gathering<'_> {
         // Two machines may have other contents under no version.
         let mut declined = Vec::from_iter(files.extract_if(.., |file| file.stamp.version.is_empty()));
         let mut indexed = Vec::new();
-        let is_striped = |it: &mut File| self.source.remote().is_some() && self.deal.is_striped(&it.path);
-        for file in Vec::from_iter(files.extract_if(.., is_striped)) {
-            match self.gather_stripes(&peers, &file)? {
-                Some(part) => indexed.push((self.on_part)(&part).map(|()| part)?),
-                None => files.push(file),
-            }
-        }
         while !files.is_empty() {
             let mut shares = BTreeMap::<_, Vec<_>>::new();
             let is_live = Vec::from_iter(
@@ -102,47 +91,6 @@ impl Gathering<'_> {
             }
         }
         Ok((indexed, declined))
-    }
-
-    /// `None` unless every sender gives its stripe, and each has the very sample with which the one before it ends.
-    fn gather_stripes(&self, peers: &[Arc<Peer>], file: &File) -> Result<Option<IndexedFile>, CorpusError> {
-        let selection = (self.context)(file).selection;
-        // In the checkpoint a stripe would pass for its file.
-        let log =
-            &Checkpoint::nameless(&default_manifest_path(self.source.location(), selection), selection)?;
-        let gather = |number: usize| {
-            let stripe = Some(Stripe { number, of: peers.len() });
-            let context = &|file: &File| (self.context)(file);
-            let gathering = Gathering { checkpoint: log, on_part: &|_| Ok(()), stripe, context, ..*self };
-            let outcome = gathering.gather_batch(number, &peers[number], std::slice::from_ref(file))?.pop();
-            Ok::<_, CorpusError>((number, outcome))
-        };
-        let mut stripes = on_threads(peers.len(), Vec::from_iter(0..peers.len()), gather)?;
-        stripes.sort_by_key(|it| it.0);
-        let (mut samples, mut last) = (Vec::<Extent>::new(), None);
-        for (_, outcome) in stripes {
-            let Some(Outcome::Indexed(part)) = outcome else { return Ok(None) };
-            let mut own = Vec::new();
-            for range in &part.parts {
-                own.extend(log.read(range)?);
-            }
-            let first =
-                samples.last().map_or(Some(0), |end| own.iter().position(|it| it == end).map(|at| at + 1));
-            let Some(first) = first.filter(|_| part.note.left_out == 0 && part.note.excluded == 0) else {
-                return Ok(None);
-            };
-            samples.extend(own.drain(first..));
-            last = Some(part);
-        }
-        let keys = rustc_hash::FxHashSet::from_iter(samples.iter().map(|it| it.name.key(&file.path)));
-        let Some(last) = last.filter(|_| keys.len() == samples.len()) else { return Ok(None) };
-        let mut tally = Tally::default();
-        samples.iter().for_each(|it| tally.add(it));
-        let record = self.checkpoint.record(|on_sample| {
-            samples.into_iter().try_for_each(on_sample)?;
-            Ok(IndexedFile { samples: tally, parts: Vec::new(), ..*last })
-        });
-        record.map(Some)
     }
 
     /// Stops early once another share `has_failed`.
@@ -218,14 +166,7 @@ impl Gathering<'_> {
             let Context { listed, conversions, exclusions, max_bad_rows, .. } = (self.context)(file);
             let (conversion, excluded) =
                 (conversions.get(&file.path).cloned(), exclusions.get(&file.path).cloned());
-            Task {
-                file: file.clone(),
-                listed: listed.cloned(),
-                conversion,
-                excluded,
-                max_bad_rows,
-                stripe: self.stripe,
-            }
+            Task { file: file.clone(), listed: listed.cloned(), conversion, excluded, max_bad_rows }
         };
         let method = Method { corpus, selection, partitioning: partitioning.clone(), encoding, token_bytes };
         (method, files.iter().map(task).collect())

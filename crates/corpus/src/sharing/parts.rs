@@ -206,9 +206,8 @@ impl PartMaker {
         };
         let note_progress = |_| self.activity.note_progress();
         let meter = ProgressMeter::new(&note_progress);
-        let (input, lock) = (Input { stripe: task.stripe, ..Input::new(source, file, &meter) }, || {
-            bench.staging.lock_shared(source.location())
-        });
+        let (input, lock) =
+            (Input::new(source, file, &meter), || bench.staging.lock_shared(source.location()));
         let read = |input: Input, folder| {
             bench.log.record(|on_sample| IndexedFile::read(input, context, folder, on_sample))
         };

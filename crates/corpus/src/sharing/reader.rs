@@ -59,9 +59,6 @@ impl Sharing {
     /// Offers this sender's copies to the others, and reads from theirs what it lacks.
     pub(crate) fn read_through(&self, corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
         let Some((own, holder)) = &self.own else { return read_alone(corpus) };
-        if let Some(stripe) = self.own_stripe().filter(|_| corpus.is_in_a_store()) {
-            _ = corpus.stripes.set((stripe, Deal::of_indexed(corpus.files(), stripe.of)));
-        }
         let digest = corpus.digest();
         let shelf = holder.offer(digest, |staging| Shelf::new(corpus.clone(), staging));
         let place = Some((*own as u32, self.senders.len() as u32));
@@ -122,11 +119,7 @@ type Answer = Vec<(Supply, Vec<u8>)>;
 impl Others {
     fn holder_of(&self, sample: &FileSample) -> usize {
         let is_live = |sender: usize| sender == self.own || !self.peers[sender].is_lost();
-        sample
-            .stripe()
-            .filter(|&it| is_live(it))
-            .or_else(|| self.deal.holder(sample.path(), is_live))
-            .unwrap_or(self.own)
+        self.deal.holder(sample.path(), is_live).unwrap_or(self.own)
     }
 
     fn may_be_here(&self, holder: usize) -> bool {
@@ -309,7 +302,7 @@ impl SharedCorpus {
             Piece { sample: id, offset: 0, bytes: sample.bytes() },
             self.shelf.demand(),
         );
-        sample.may_be_mirrored_here() && self.is_copying(sample.path())
+        self.is_copying(sample.path())
     }
 }
 
@@ -373,9 +366,7 @@ impl Corpus for SharedCorpus {
         // A mirror comes through one port, whereas all senders can take ranges of a file that is far over a share.
         let is_small = |file: &&File| file.stamp.bytes <= corpus.bytes() / senders * 3 / 2;
         let is_own = |file: &&File| others.deal.holder(&file.path, |_| true) == Some(others.own);
-        let files = corpus
-            .shards_worth_mirrors()
-            .filter(|it| others.deal.is_striped(&it.path) || is_small(it) && is_own(it));
+        let files = corpus.shards_worth_mirrors().filter(is_small).filter(is_own);
         self.shelf
             .expect(demand, if demand == Demand::AllSoon { files.cloned().collect() } else { Vec::new() });
     }

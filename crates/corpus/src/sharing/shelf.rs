@@ -155,9 +155,6 @@ impl Shelf {
         piece: Piece,
         demand: Demand,
     ) -> Result<Supply, ReadError> {
-        if !sample.may_be_mirrored_here() {
-            return Ok(Supply::Absent);
-        }
         let is_staged = sample.is_staged();
         if is_staged && self.staging.is_getting_on() {
             return Ok(Supply::Later);

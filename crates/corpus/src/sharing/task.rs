@@ -29,7 +29,6 @@ pub struct Task {
     pub conversion: Option<Conversion>,
     pub excluded: Option<Excluded>,
     pub max_bad_rows: u64,
-    pub stripe: Option<crate::stripe::Stripe>,
 }
 
 /// The answer to one task is any number of the first three, and then one of the others.

@@ -32,10 +32,6 @@ impl Sharing {
         self.senders.len()
     }
 
-    pub(crate) fn own_stripe(&self) -> Option<crate::stripe::Stripe> {
-        self.own.as_ref().map(|(number, _)| crate::stripe::Stripe { number: *number, of: self.senders.len() })
-    }
-
     /// Whether this sender holds the file while none is lost.
     pub(crate) fn is_own(&self, deal: &Deal, path: &[u8]) -> bool {
         self.own.as_ref().is_some_and(|(own, _)| deal.holder(path, |_| true) == Some(*own))

@@ -48,9 +48,9 @@ pub fn room_for_mirrors(files: &[File], format: Format) -> Option<u64> {
 pub fn download_mirror(input: Input, folder: &LockedFolder) -> Result<(), CorpusError> {
     let name = || input.source.name(&input.file.path);
     let unwritten = |cause| folder.write_error(&name(), cause);
-    let (draft, mut offset) = (Draft::begin(input, folder).map_err(unwritten)?, input.span().start);
+    let (draft, mut offset) = (Draft::begin(input.file, folder).map_err(unwritten)?, 0);
     let mut reader = input.reader();
-    while offset < input.span().end {
+    while offset < input.size() {
         let piece = reader.fill_buf().map_err(|it| FormatError::from(it).about(name(), FileKind::Whole))?;
         draft.file.write_all_at(piece, offset).map_err(unwritten)?;
         let bytes = piece.len();
@@ -66,7 +66,7 @@ pub fn mirroring<T>(
     folder: &LockedFolder,
     read: impl FnOnce(Input) -> Result<T, CorpusError>,
 ) -> Result<T, CorpusError> {
-    let Ok(draft) = Draft::begin(input, folder) else { return read(input) };
+    let Ok(draft) = Draft::begin(input.file, folder) else { return read(input) };
     let is_whole = AtomicBool::new(true);
     let keep = |offset, bytes: &[u8]| {
         is_whole.fetch_and(is_whole.load(Relaxed) && draft.file.write_all_at(bytes, offset).is_ok(), Relaxed);
@@ -82,22 +82,20 @@ pub fn mirroring<T>(
 struct Draft<'a> {
     file: fs::File,
     path: PathBuf,
-    original: File,
+    original: &'a File,
     folder: &'a LockedFolder<'a>,
     is_reserved: bool,
 }
 
 impl<'a> Draft<'a> {
-    fn begin(input: Input, folder: &'a LockedFolder) -> io::Result<Self> {
-        let original = input.stripe.map_or_else(|| input.file.clone(), |it| it.as_file(input.file));
-        let (start, bytes) = (input.span().start, input.span().end - input.span().start);
+    fn begin(original: &'a File, folder: &'a LockedFolder) -> io::Result<Self> {
         // Threads take turns at large files, or each could refuse its mirror for the others' sake.
         let _turn = (original.stamp.bytes >= SMALL_FILE_BYTES).then(|| RESERVING.lock().unwrap());
-        check_room(folder, bytes.max(1))?;
+        check_room(folder, original.stamp.bytes.max(1))?;
         let path = folder.unfinished_path();
         let file = create_anew(&path, 0o600).inspect(make_erasable)?;
         // The room is taken first, so that all who mirror at once see one another. Not every file system can do that.
-        let reserved = fallocate(&file, FallocateFlags::KEEP_SIZE, start, bytes);
+        let reserved = fallocate(&file, FallocateFlags::KEEP_SIZE, 0, original.stamp.bytes);
         let draft = Self { file, path, original, folder, is_reserved: reserved.is_ok() };
         match reserved {
             Err(error @ (Errno::NOSPC | Errno::DQUOT)) => Err(error.into()),
@@ -109,8 +107,8 @@ impl<'a> Draft<'a> {
         if !self.is_reserved {
             check_room(self.folder, 0)?;
         }
-        let path = self.folder.folder.mirror_of(&self.original);
-        create_anew(&contents::path_beside(&path, &self.original), 0o600)?;
+        let path = self.folder.folder.mirror_of(self.original);
+        create_anew(&contents::path_beside(&path, self.original), 0o600)?;
         self.folder.put_in_place(&self.path, &path)
     }
 }

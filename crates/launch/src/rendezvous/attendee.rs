@@ -20,10 +20,9 @@ use reshuffle_wire::{
 };
 
 use super::{
-    ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER,
+    ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK,
     awake::AwakeClock,
     protocol::{Arrival, FromHead, Outsiders, Roll, Stage, ToHead},
-    tick,
 };
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
@@ -123,7 +122,7 @@ impl Attendee {
     /// Waits a moment for the head's next word.
     pub fn next(&mut self) -> Option<FromHead> {
         self.looked_at = self.clock.read(self.began_at.elapsed());
-        let mut news = self.news.try_recv().inspect_err(|_| thread::sleep(tick())).ok()?;
+        let mut news = self.news.try_recv().inspect_err(|_| thread::sleep(TICK)).ok()?;
         self.heard_at = self.looked_at;
         if news == FromHead::StartOver {
             self.is_to_start_over = true;
@@ -260,8 +259,7 @@ impl Machine for HeadLink {
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
         self.answered_link.take_if(|it| *it == link);
         if self.link == Some(link) {
-            (self.link, self.deadline) =
-                (None, now + if super::is_quick() { 5 * tick() } else { REDIAL_AFTER });
+            (self.link, self.deadline) = (None, now + REDIAL_AFTER);
         }
     }
 
@@ -303,6 +301,6 @@ impl Machine for HeadLink {
             out.send(link, &ToHead::Report(self.stage.clone()));
             self.heartbeat_at = now + HEARTBEAT_EVERY;
         }
-        now + tick()
+        now + TICK
     }
 }

@@ -16,14 +16,14 @@ use reshuffle_wire::{
 };
 
 use super::{
-    ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, assignment,
+    ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
     automatic::AutomaticSenders,
     awake::AwakeClock,
     caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
     running::{Participant, Patience, Running},
     shares::Shares,
-    succession, tick,
+    succession,
 };
 use crate::place::JobMarks;
 
@@ -471,7 +471,7 @@ impl Machine for Head {
         if now < self.decide_at {
             return self.decide_at;
         }
-        self.decide_at = now + tick();
+        self.decide_at = now + TICK;
         let now = self.clock.read(now);
         for (link, answer) in self.decide(now) {
             let told = &mut self.callers.get_mut(&link).expect("only callers are answered").told;

@@ -37,19 +37,3 @@ const ANOTHER_LAUNCH: &str = "the head has begun another launch";
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 pub const SILENT_AFTER: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(20);
-const QUICK_TICK: Duration = Duration::from_millis(2);
-static IS_QUICK: std::sync::LazyLock<std::sync::atomic::AtomicBool> =
-    std::sync::LazyLock::new(|| std::env::var_os("TRIAL_SLOW_POLLS").is_none().into());
-
-/// Whether the command still waits for the launch, which then polls often.
-pub fn is_quick() -> bool {
-    IS_QUICK.load(std::sync::atomic::Ordering::Relaxed)
-}
-
-pub fn slow_down() {
-    IS_QUICK.store(false, std::sync::atomic::Ordering::Relaxed)
-}
-
-fn tick() -> Duration {
-    if is_quick() { QUICK_TICK } else { TICK }
-}

@@ -88,9 +88,6 @@ impl MasterLink {
 
     /// The incarnation is random, and so gives each node its own place in the spread.
     fn redial_after(&self) -> Duration {
-        if std::env::var_os("TRIAL_SLOW_POLLS").is_none() {
-            return ms(10);
-        }
         REDIAL_AFTER + self.cadence.spread() * (self.identity.incarnation.0 % 1024) / 1024
     }
 
