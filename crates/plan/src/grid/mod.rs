@@ -14,6 +14,7 @@ mod band;
 mod changes;
 mod choice;
 mod dealing;
+mod dropped_ids;
 mod drops;
 mod interleaving;
 mod lot;
