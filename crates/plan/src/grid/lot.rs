@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use super::{Band, BandIx, LotPace, Reader, Shape, Tick, Weight, dropped_ids::DroppedIds};
+use super::{Band, BandIx, LotPace, Reader, Shape, Tick, Weight};
 use crate::{Epoch, Permutation, Place, RandomKey, SampleId};
 
 /// Ticks wrap here, so that a braid's start fits a signed number. To the workers that is a jump.
@@ -37,8 +37,8 @@ pub struct Lot {
     content: Content,
     runs: Vec<Run>,
     bands: u32,
-    /// They are holes too.
-    dropped: DroppedIds,
+    /// Sorted. They are holes too.
+    dropped: Vec<SampleId>,
 }
 
 /// What a lot holds, and when it is read.
@@ -112,26 +112,18 @@ impl Lot {
         assert_eq!(rows, content.rows(readers));
         let key = RandomKey::new(seed, "grid").with(content.ids.start);
         let (of_readers, of_places) = (Permutation::new(key, readers), Permutation::new(key, rows * readers));
-        Self {
-            key,
-            readers,
-            of_readers,
-            first_band,
-            of_places,
-            content,
-            runs,
-            bands,
-            dropped: DroppedIds::default(),
-        }
+        Self { key, readers, of_readers, first_band, of_places, content, runs, bands, dropped: Vec::new() }
     }
 
     /// Makes holes of those that are its own.
     pub(super) fn drop_samples(&mut self, samples: impl Iterator<Item = SampleId>) {
-        self.dropped = DroppedIds::new(samples.filter(|it| self.content.ids.contains(&it.0)).collect());
+        self.dropped.extend(samples.filter(|sample| self.content.ids.contains(&sample.0)));
+        // They are a few sorted runs, which this sort merges.
+        self.dropped.sort();
     }
 
     pub fn has_dropped(&self, sample: SampleId) -> bool {
-        self.dropped.has(sample)
+        self.dropped.binary_search(&sample).is_ok()
     }
 
     pub fn content(&self) -> &Content {
@@ -202,7 +194,7 @@ impl Lot {
     }
 
     pub(super) fn holes(&self, tick: Tick) -> impl Iterator<Item = Place> {
-        self.fillers(tick).chain(self.places_of(tick, self.dropped.in_order()))
+        self.fillers(tick).chain(self.places_of(tick, &self.dropped))
     }
 
     /// The band that has a place, and its row there.

@@ -14,7 +14,6 @@ mod band;
 mod changes;
 mod choice;
 mod dealing;
-mod dropped_ids;
 mod drops;
 mod interleaving;
 mod lot;
