@@ -68,6 +68,8 @@ Left alone, a master would write each takedown into the job's own change files t
 - Staged copies are of whole files, so a job on a view kept the bytes of taken-down samples that it had not chosen. Its senders now erase those.
 - After files were deleted, `reshuffle index --view` made another manifest, which a URL refuses. It now keeps one that lacks only spent files.
 - A job that had added a folder trained on its samples, after the manifest was indexed anew and they were taken down from that. To refuse such a takedown would have left the race with a later addition. So a look also searches the added sources' manifests, and a release waits for one that had all of them.
+- A line with two keys and a tab between them took down only the first, since the second stood where a source does. Sources have any names, so a list is refused if such a word is a key.
+- `open` wrote its warning of unread takedowns to a log that nobody saw. It is a Python warning now.
 - Uniting drops sorted all earlier ids for each new one, which is quadratic in the number of takedowns. It builds one hash set now.
 
 ## Times
@@ -83,7 +85,15 @@ Left alone, a master would write each takedown into the job's own change files t
 | the same after indexing anew, with no notes | 0.027 to 0.034 | 10.9 to 11.7 |
 | the same with notes, in a later build | 0.019 to 0.022 | 0.12 to 0.15 |
 
-A takedown reads the manifest until it has found all keys, as `corpus drop` does. Indexing anew was the worst gap, since each `open` searched the new manifest. `index` now notes what it has found.
+The first two rows are from before a takedown searched for copies. That pass was not timed on 10 million samples, but is the one in the fifth row. Indexing anew was the worst gap, since each `open` searched the new manifest. `index` now notes what it has found.
+
+### A relaunch that seemed to hang
+
+A tester took down 990,000 of 2.4 million samples, and a relaunch on a new disk under etcd did not start in 150 s. All times here are single runs of a debug build on a very busy machine.
+
+- **A wrong guess.** Half of the worker's time in planning was a binary search among the dropped samples. Buckets that answer in constant time (commit cb424598) left a first launch at 92 s of CPU, against 93 s. We took them out.
+- **The cause was no takedown,** since a job with none was as slow. A refill asks for the holders of 2,048 samples at a time, and each question made the clocks of all bands anew, for each of three epochs. That is quadratic.
+  A refill's layouts now keep them. With 470,000 of 800,000 samples left, the relaunch had 44% after 51 s and 56 s of CPU. It now ends in 28 s and 27 s of CPU, which includes the wait for the earlier launch.
 
 ## Checks
 

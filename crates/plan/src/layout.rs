@@ -29,6 +29,9 @@ pub trait Layout: Send {
     /// What `worker` trains on in `epoch`, in training order.
     fn slice(&mut self, epoch: Epoch, worker: WorkerIx) -> Vec<SampleId>;
 
+    /// Says that [`Self::keepers`] will be asked about a few epochs many times, so that it keeps what it works out for each.
+    fn expect_many_batches(&mut self) {}
+
     /// Who is the last to have been given each of `samples` to train on, once a leg has been delivered.
     fn keepers(&mut self, epoch: Epoch, leg: Leg, samples: &[SampleId]) -> Vec<Option<WorkerIx>>;
 

@@ -15,6 +15,8 @@ mod timetable;
 mod turn;
 mod worker;
 
+use std::collections::BTreeMap;
+
 use smallvec::SmallVec;
 
 use self::{
@@ -41,6 +43,9 @@ pub(crate) struct GridLayout {
     dealing: Dealing,
     /// The last that was asked about.
     plan: Option<LegPlan>,
+    /// Each takes a pass over all bands to make. They are kept between calls only for one who asks in batches.
+    keepers_clocks: BTreeMap<(Epoch, Leg), Clocks>,
+    expects_many_batches: bool,
 }
 
 struct LegPlan {
@@ -103,7 +108,14 @@ impl LegPlan {
 
 impl GridLayout {
     pub fn new(spec: &JobSpec, members: &Membership) -> Self {
-        Self { spec: spec.clone(), grid: Grid::new(spec), dealing: Dealing::new(spec, members), plan: None }
+        Self {
+            spec: spec.clone(),
+            grid: Grid::new(spec),
+            dealing: Dealing::new(spec, members),
+            plan: None,
+            keepers_clocks: BTreeMap::new(),
+            expects_many_batches: false,
+        }
     }
 }
 
@@ -112,13 +124,20 @@ impl Layout for GridLayout {
         self.grid.slice(epoch, self.dealing.readers(worker), 0).0
     }
 
+    fn expect_many_batches(&mut self) {
+        self.expects_many_batches = true;
+    }
+
     fn keepers(&mut self, epoch: Epoch, leg: Leg, samples: &[SampleId]) -> Vec<Option<WorkerIx>> {
-        let clocks = Clocks::between_peers(&self.grid, epoch, leg);
+        let known = self.keepers_clocks.remove(&(epoch, leg));
+        let clocks = known.unwrap_or_else(|| Clocks::between_peers(&self.grid, epoch, leg));
         let (grid, dealing) = (&self.grid, &self.dealing);
         let threads = threads_for((samples.len() as u64).div_ceil(KEEPERS_A_THREAD));
         let parts = samples.chunks(samples.len().div_ceil(threads).max(1)).collect();
         let keeper = |&sample: &SampleId| Some(dealing.worker(clocks.keeper(grid, sample)?));
-        in_parallel(parts, |part: &[_]| Vec::from_iter(part.iter().map(keeper))).concat()
+        let keepers = in_parallel(parts, |part: &[_]| Vec::from_iter(part.iter().map(keeper))).concat();
+        self.keepers_clocks.extend(self.expects_many_batches.then_some(((epoch, leg), clocks)));
+        keepers
     }
 
     fn owners(&mut self, epoch: Epoch, leg: Leg, sample: SampleId) -> SmallVec<[WorkerIx; 8]> {

@@ -82,7 +82,9 @@ impl HoldersTask {
         let keepers = Vec::from_iter(deals.iter().map(|deal| {
             let known = self.layouts.iter().position(|(members, _)| *members == deal.members);
             let at = known.unwrap_or_else(|| {
-                self.layouts.push((deal.members.clone(), reshuffle_plan::layout(spec, &deal.members)));
+                let mut layout = reshuffle_plan::layout(spec, &deal.members);
+                layout.expect_many_batches();
+                self.layouts.push((deal.members.clone(), layout));
                 self.layouts.len() - 1
             });
             let member = |name: &String| members.index_of(name).filter(|_| name != worker);
