@@ -197,6 +197,7 @@ def test_keys_for_the_manifest_alone_are_warned(store, folder, samples, url):
     assert (done.returncode, "as if" in done.stderr) == (0, True), done.stderr
 
 
+@pytest.mark.filterwarnings("ignore:going on as if")
 def test_keys_for_the_manifest_alone_open_no_sample_that_is_taken_down(
     store, folder, samples, url, take_down
 ):
