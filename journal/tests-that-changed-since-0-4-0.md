@@ -138,3 +138,38 @@ The mark and the judges are the same, and without the force the mark must not be
 
 `test_an_automatic_sender_that_withdraws_keeps_no_copy_that_a_drop_would_miss` failed once in CI. It held back one file of a sender's share until exactly two others were mirrored, but that share has four files.
 If the third was mirrored between two looks, the wait never ended. The launch then rightly went on without that sender, whose read had never been refused. The test now waits for all three, which is a state that lasts.
+
+## With mixes, takedowns and churn
+
+A tester who wrote none of these changes read every change to an existing test or judge from `ecd9039a` to `949d9b11`, and the master's quorums from `27fc74b5`. No bug was planted.
+
+### Looser, or narrower
+
+| Test or judge | How | Verdict |
+|---|---|---|
+| **corpus_is_kept**, in `draws.py` | A takedown binds only the epochs that are first asked for after it. The rule on a process that asks again leaves takedowns out. | As strict for `corpus drop`. Narrower than the guide for a takedown: this judge does not check the 10 s in which it reaches the epoch in hand. |
+| `judge/eviction.rs`, `judge/legs.rs` | Under a mix, a disk need not hold an even share of the corpus, and a source counts as thinned once any mix has thinned it. | The same for every job without mixes. |
+| The check of promises | A third of the `Stream` jobs use `group`, two thirds have `on_error` in place of the filter, and `takedowns` is a new round. | No rule changed. Fewer jobs have a filter stage, and old seeds draw other jobs. |
+| Ten tests in `situations.rs` | They have new seeds, since the old ones no longer reached their marks. | The same marks and judges. The old seeds run in no test now. Each was replayed once for this review, and passes. |
+
+### As strict, or stricter
+
+| Test or judge | Change | Verdict |
+|---|---|---|
+| `judge/ballot.rs` | A member whose eviction is still open counts as awaited for a late quorum. | Stricter. |
+| `planted_bugs.py` | The late quorum's bug is planted in the new code, and four bugs are new. | As strict: it still excuses an evicted member's absence. |
+| Seed 16240000286; `test_machines_with_other_ranks_stage_nothing_again` | Both were expected to fail, and now must pass. The second has another case. | Stricter. |
+| The simulation's workers | They use tiles at the default spare too, except in the jobs of a single loss. | Wider, under the same judges. The limit on what one loss takes from the senders is still not simulated with tiles at that spare. |
+| `cache/tests/placement.rs` | It works out each tile by the new rule, which looks at later epochs. | As strict: every tile must be equal. |
+| `test_what_was_written_directly_is_durable_once_it_is_released`, a new test | It waits for the direct write that it had demanded at once. | As strict: the power is cut only after one, and the same slice must come back. The cut can come later than before. |
+| `test_an_automatic_sender_that_withdraws_…` | [It waits for three mirrors](#a-wait-for-a-count-that-passes). | As strict: the same copies must be gone. |
+| `store/tests/model.rs`, `test_tiles.py` | They also draw tiles and columns, or also run at the default spare. | Wider. |
+| The other tests of the store, the worker, the client, the planner and the change files; `tests/cluster`, `test_shared_homes.py` | New fields, and a function that moved. | The same. |
+
+### The master's quorums
+
+No rule is loosened.
+
+- **A late quorum is harder to get.** Before, any member that the proposal left out was excused, unless this very ballot evicted it early. Now only one that an operator or a launch has removed is excused. A voter of an open eviction must be present, or silent for all of `--evict-after` by the new master's own count.
+- **Which quorums need no look at the change files** is the same condition, under a new name. Takedowns add a further wait, to ballots and to releases.
+- **A broken machine's 50 s now add up** over one breakdown, and no longer begin anew when a trainer asks again. So it can be told sooner, but only while the others wait and have a warm quorum without it, as before. The ballot that tries all disks needs the usual quorum.

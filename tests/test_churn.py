@@ -10,7 +10,8 @@ CHECKSUMS = {"a": 1, "b": 2}
 
 def record(*steps, padding=()):
     """Each step is (epoch, keys), and builds on the one before."""
-    events = [{"kind": "padding", "group": "g", "epoch": 0, "keys": padding}]
+    events = [{"kind": "group", "group": "g", "ranks": 2}]
+    events.append({"kind": "padding", "group": "g", "epoch": 0, "keys": list(padding)})
     for number, (epoch, keys) in enumerate(steps, 1):
         samples = [(key, CHECKSUMS.get(key)) for key in keys]
         place = {"id": number, "parent": number - 1, "epoch": epoch}
@@ -24,6 +25,7 @@ def record(*steps, padding=()):
         (record((0, "a"), (0, "b"), (1, "b")), None),
         (record((0, "ab"), (0, "b"), padding="b"), None),
         (record((0, "ab"), (0, "a"), padding="b"), "epoch 0 repeated 1 samples, such as a"),
+        (record((0, "ab"), (0, "ab"), padding="ab"), "epoch 0 was padded with 2 samples"),
         (record((0, "a"), (1, "ab")), "epoch 0 lacks 1 samples, such as b"),
         (record((0, "ab"), (2, "ab")), "epoch 2 followed epoch 0"),
     ],
@@ -37,6 +39,34 @@ def test_the_judge_sees_wrong_bytes_and_forgets_a_step_that_was_never_saved():
     events[-1]["parent"] = 1
     assert list(judge.breaches(events, CHECKSUMS)) == []
     assert list(judge.breaches(events, CHECKSUMS | {"a": 3})) == ["a had wrong bytes in epoch 0"]
+
+
+def test_the_padding_of_a_group_that_did_not_end_its_epoch_excuses_nothing():
+    events = [*record((0, "ab"), (0, "b"), padding="b"), {"kind": "group", "group": "next", "ranks": 2}]
+    events[-2]["group"] = "next"
+    assert list(judge.breaches(events, CHECKSUMS)) == ["epoch 0 repeated 1 samples, such as b"]
+
+
+@pytest.mark.parametrize(
+    ("epochs", "breach"),
+    [
+        (["01", "2", "21", "0"], None),
+        (["01", "1"], "up to epoch 1, s repeated a sample too early"),
+        (["01", ""], "up to epoch 1, a pass over s lacks a sample"),
+        (["012"], "up to epoch 0, s gave 3 samples for 2 places"),
+    ],
+)
+def test_under_a_mix_the_judge_wants_each_sample_once_a_pass(epochs, breach):
+    """A pass has four places, of which one is a hole."""
+    steps = [(epoch, [f"s/{it}" for it in keys]) for epoch, keys in enumerate([*epochs, ""])]
+    checksums, mixes = dict.fromkeys(["s/0", "s/1", "s/2"]), judge.Mixes(2, {0: {"s": 2}})
+    assert next(judge.breaches(record(*steps), checksums, mixes), None) == breach
+
+
+def test_the_judge_sees_a_stall_at_any_time_but_for_what_a_pause_explains():
+    events = [{"kind": "step", "group": "g", "t": t} for t in (1, 61, 101)]
+    faults = [(0, "launch"), (70, "pause:30 h1")]
+    assert list(judge.standstills(events, faults)) == [(60, "launch"), (10, "pause:30 h1")]
 
 
 @pytest.mark.slow

@@ -28,7 +28,7 @@ from cluster import RigError
 from no_cloud import close_every_cloud
 
 from . import judge
-from .faults import FAULTS
+from .faults import FAULTS, FURTHER
 from .fleet import Fleet, LaunchEnded
 
 
@@ -53,6 +53,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         metavar="NAME[:SECONDS]",
         help=f"in order; of {', '.join(FAULTS)}",
     )
+    add("--all-faults", action="store_true", help=f"also draw {', '.join(sorted(FURTHER))}")
     add("--machines", type=int, default=4, help="torchrun's MAX; its MIN is a majority of them")
     add("--max-restarts", type=int, default=1000, help="torchrun's")
     add(
@@ -69,6 +70,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         default=0.5,
         help="how many epochs of training a pass over the link takes",
     )
+    add("--mix", action="store_true", help="a job of three sources, whose shares change twice")
     add("--in-the-fill", action="store_true", help="the first fault comes while all ranks wait for epoch 0")
     add("--stall-limit-s", type=float, default=10, help="from a new process group until the next epoch")
     add("--regroup-limit-s", type=float, default=300, help="from a fault until a new process group")
@@ -77,10 +79,11 @@ def parse(arguments: list[str]) -> argparse.Namespace:
     return parser.parse_args(arguments)
 
 
-def drawn_faults(rng: Random, minutes: float) -> Iterator[tuple[str, None]]:
-    deadline = time.monotonic() + 60 * minutes
+def drawn_faults(rng: Random, options: argparse.Namespace) -> Iterator[tuple[str, None]]:
+    deadline = time.monotonic() + 60 * options.minutes
+    names = [name for name in FAULTS if options.all_faults or name not in FURTHER]
     while time.monotonic() < deadline:
-        yield rng.choice(list(FAULTS)), None
+        yield rng.choice(names), None
 
 
 def churn(fleet: Fleet, options: argparse.Namespace) -> Iterator[str]:
@@ -100,7 +103,7 @@ def churn(fleet: Fleet, options: argparse.Namespace) -> Iterator[str]:
         fleet.await_event(lambda it: it["kind"] == "waiting" and it["t"] > fleet.events()[0]["t"] + 3)
     else:
         yield from settle()
-    for name, seconds in options.faults or drawn_faults(Random(options.seed), options.minutes):
+    for name, seconds in options.faults or drawn_faults(Random(options.seed), options):
         if len(fleet.live()) < options.machines:
             fleet.note_fault("join")
             fleet.fill()
@@ -135,7 +138,11 @@ def report(fleet: Fleet, options: argparse.Namespace) -> Iterator[str]:
             end="",
         )
     print()
-    yield from judge.breaches(fleet.events(), fleet.checksums)
+    yield from fleet.breaches
+    yield from judge.breaches(fleet.events(), fleet.checksums, fleet.mixes)
+    for seconds, cause in judge.standstills(fleet.events(), fleet.faults):
+        if seconds > options.stall_limit_s + options.pass_epochs * options.steps * options.step_s:
+            yield f"a group that had trained stood for {seconds:.1f} s after {cause}"
     rest_of_the_fill_s = options.in_the_fill * options.pass_epochs * options.steps * options.step_s
     for it in resumed:
         if it.stall > options.stall_limit_s + (rest_of_the_fill_s if it is resumed[0] else 0):
@@ -158,8 +165,13 @@ def main(arguments: list[str]) -> list[str]:
         except (LaunchEnded, RigError, KeyboardInterrupt) as error:
             breaches.append(f"the run was cut short after {fleet.faults[-1][1]}: {error!r}")
         finally:
-            breaches += report(fleet, options)
-            fleet.close()
+            # `timeout` sends its signal twice, and the machines must not outlive the run.
+            handler = signal.signal(signal.SIGTERM, signal.SIG_IGN)
+            try:
+                breaches += report(fleet, options)
+            finally:
+                fleet.close()
+                signal.signal(signal.SIGTERM, handler)
     if breaches or options.keep:
         print(f"the logs are in {folder}")
     else:

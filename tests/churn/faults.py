@@ -10,6 +10,9 @@ from .fleet import Fleet
 
 Fault = Callable[[Fleet, Random, float | None], None]
 FAULTS: dict[str, Fault] = {}
+# These are drawn only with `--all-faults`. Those in a rendezvous can end the launch, as they do without reshuffle.
+FURTHER = {"split", "cut_the_head", "pause_the_head", "short_pause", "short_cut_beside_a_spare"}
+FURTHER |= {"pause_in_a_rendezvous", "displace_in_a_rendezvous"}
 
 
 def fault(strike: Fault) -> Fault:
@@ -98,6 +101,38 @@ def cut(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
 
 
 @fault
+def split(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
+    """The largest minority is cut off from the head's side, and its machines still reach each other."""
+    lasts_s = rng.randint(5, 130) if lasts_s is None else lasts_s
+    others = [host for host in fleet.members() if host != fleet.head]
+    hosts = rng.sample(others, (fleet.options.machines - 1) // 2)
+    fleet.note_fault(f"cut:{lasts_s:g} {' '.join(hosts)}")
+    fleet.network.sh(None, "ip link add br1 up type bridge")
+    for host in hosts:
+        fleet.network.sh(None, f"ip link set to-{host} master br1")
+    time.sleep(lasts_s)
+    for host in hosts:
+        fleet.plug(host, is_in=True)
+    fleet.network.sh(None, "ip link del br1")
+
+
+@fault
+def cut_the_head(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
+    lasts_s = rng.randint(2, 45) if lasts_s is None else lasts_s
+    fleet.note_fault(f"cut:{lasts_s:g} {fleet.head}, the head")
+    with unplugged(fleet, fleet.head):
+        time.sleep(lasts_s)
+
+
+@fault
+def pause_the_head(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
+    lasts_s = rng.randint(2, 30) if lasts_s is None else lasts_s
+    fleet.note_fault(f"pause:{lasts_s:g} {fleet.head}, the head")
+    with frozen(fleet, fleet.head):
+        time.sleep(lasts_s)
+
+
+@fault
 def pause(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
     lasts_s = rng.choice([rng.randint(2, 30), rng.randint(30, 110)]) if lasts_s is None else lasts_s
     fleet.note_fault(f"pause:{lasts_s:g} {(host := victim(fleet, rng))}")
@@ -119,6 +154,57 @@ def displace(fleet: Fleet, rng: Random, wakes_after_s: float | None) -> None:
         time.sleep(wakes_after_s)
     time.sleep(rng.randint(1, 10))
     fleet.network.sh(fleet.head, rule.format("del"))
+
+
+@contextlib.contextmanager
+def harmless(fleet: Fleet) -> Iterator[None]:
+    """What happens meanwhile must cost no machine its place, and the ranks no restart."""
+
+    def state() -> tuple[list[str], int]:
+        return fleet.members(), sum(event["kind"] == "group" for event in fleet.events())
+
+    before = state()
+    yield
+    fleet.await_training()
+    if (after := state()) != before:
+        fleet.breaches.append(f"{fleet.faults[-1][1]} changed members and groups from {before} to {after}")
+
+
+@fault
+def short_pause(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
+    with harmless(fleet):
+        pause(fleet, rng, lasts_s or 30)
+
+
+@fault
+def short_cut_beside_a_spare(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
+    waiting = fleet.machines[fleet.start()]
+    waiting.await_line("spare")
+    with harmless(fleet):
+        cut(fleet, rng, lasts_s or 9.5)
+    waiting.process.terminate()
+    waiting.exit_code()
+
+
+@fault
+def pause_in_a_rendezvous(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
+    """The others wait some 50 s for a machine that has died. One of them is frozen meanwhile."""
+    kill(fleet, rng, None)
+    time.sleep(rng.uniform(5, 45))
+    pause(fleet, rng, lasts_s)
+
+
+@fault
+def displace_in_a_rendezvous(fleet: Fleet, rng: Random, wakes_after_s: float | None) -> None:
+    """As `pause_in_a_rendezvous`, but new machines take both places before the frozen one wakes."""
+    kill(fleet, rng, None)
+    time.sleep(rng.uniform(5, 25))
+    wakes_after_s = rng.randint(0, 15) if wakes_after_s is None else wakes_after_s
+    fleet.note_fault(f"displace_in_a_rendezvous:{wakes_after_s:g} {(host := victim(fleet, rng))}")
+    with frozen(fleet, host):
+        for newcomer in [fleet.start(), fleet.start()]:
+            fleet.machines[newcomer].await_line("this machine is w")
+        time.sleep(wakes_after_s)
 
 
 @fault

@@ -9,12 +9,18 @@ from pathlib import Path
 
 from cluster import TORCHRUN, GaveUp, Machine, Network, Site, write_corpus
 
-from .judge import Event
+from .judge import Event, Mixes
 from .trainer import BATCH
 
 SAMPLE_BYTES = 16_384
 # Longer than `--evict-after`, so that a wait for it shows as a stall.
 GIVE_UP_AFTER_S = 800
+# With `--mix`: each source's quarters of an epoch, from the given epoch on.
+QUARTERS = {
+    0: {"class0": 3, "class1": 1, "class2": 0},
+    6: {"class0": 1, "class1": 0, "class2": 3},
+    20: {"class0": 1, "class1": 2, "class2": 1},
+}
 
 
 class ManyHosts(Network):
@@ -29,29 +35,45 @@ class Fleet:
     def __init__(self, folder: Path, options: Namespace) -> None:
         self.folder, self.options = folder, options
         # Three more than the ranks can share, so that epochs end in padding.
-        corpus = write_corpus(folder / "corpus", options.machines * options.steps * BATCH + 3, SAMPLE_BYTES)
+        epoch_samples = options.machines * options.steps * BATCH
+        corpus = write_corpus(folder / "corpus", (7 if options.mix else 1) * epoch_samples + 3, SAMPLE_BYTES)
         self.checksums = {key: zlib.crc32(sample) for key, sample in corpus.items()}
         bits, pass_s = (
-            8 * sum(map(len, corpus.values())),
+            8 * sum(map(len, corpus.values())) // (7 if options.mix else 1),
             options.pass_epochs * options.steps * options.step_s,
         )
         self.flags = ["--job", "churn", "--rate", f"{round(bits / pass_s)}bit", *options.flags]
+        self.mixes = self._add_mixes(epoch_samples) if options.mix else None
         self.site = Site(folder)
         self.network = ManyHosts(self.site)
         self.machines: dict[str, Machine] = {}
         self.head = ManyHosts.HOSTS[0]
         self.began_at = time.monotonic()
         self.faults: list[tuple[float, str]] = []
+        self.breaches: list[str] = []
         self._events: list[Event] = []
         (folder / "events.jsonl").touch()
         self._record = (folder / "events.jsonl").open("rb")
         self._unfinished_line = b""
+
+    def _add_mixes(self, epoch_samples: int) -> Mixes:
+        """The sources are folders of the corpus, under their own names, so that the keys stay the same."""
+        mixes = Mixes(2 * self.options.machines, {})
+        self.flags += ["--readers", mixes.readers, "--epoch-samples", epoch_samples]
+        for name in QUARTERS[0]:
+            self.flags += ["--source", f"{name}={self.folder / 'corpus' / name}"]
+        for epoch, quarters in QUARTERS.items():
+            shares = ",".join(f"{name}={share}" for name, share in quarters.items())
+            self.flags += ["--mix", shares + (f"@{epoch}ep" if epoch else "")]
+            mixes.places[epoch] = {name: share * epoch_samples // 4 for name, share in quarters.items()}
+        return mixes
 
     def say(self, line: str) -> None:
         print(f"{time.monotonic() - self.began_at:7.1f} s  {line}", flush=True)
 
     def note_fault(self, name: str) -> None:
         self.faults.append((time.monotonic(), name))
+        (self.folder / "faults.json").write_text(json.dumps(self.faults))
         self.say(name)
 
     def live(self) -> list[str]:
@@ -68,7 +90,10 @@ class Fleet:
         torchrun = ["--nnodes", f"{options.machines // 2 + 1}:{options.machines}", "--rdzv-backend", "c10d"]
         torchrun += ["--rdzv-endpoint", f"{self.head}:29400", "--max-restarts", options.max_restarts]
         script = [Path(__file__).with_name("trainer.py"), options.step_s, options.group_timeout_s]
-        self.machines[host] = self.network.start(host, *self.flags, command=[*TORCHRUN, *torchrun, *script])
+        script += [options.machines * BATCH] if self.mixes else []
+        corpus = {"RESHUFFLE_CORPUS": None} if self.mixes else {}
+        command = [*TORCHRUN, *torchrun, *script]
+        self.machines[host] = self.network.start(host, *self.flags, command=command, **corpus)
         return host
 
     def _unused_host(self) -> str:

@@ -40,7 +40,7 @@ def from_all_ranks(own: list) -> list:
 
 
 def main() -> None:
-    step_s, timeout_s = map(float, sys.argv[1:])
+    step_s, timeout_s, *global_batch = map(float, sys.argv[1:])
     dist.init_process_group("gloo", timeout=timedelta(seconds=timeout_s))
     note("group", ranks=dist.get_world_size())
     has_a_batch = threading.Event()
@@ -48,7 +48,12 @@ def main() -> None:
     dataset = reshuffle.torch.Dataset(
         tail="pad", transform=lambda key, data: (key, zlib.crc32(data)), elastic=True
     )
-    loader = reshuffle.torch.EpochLoader(DataLoader(dataset, BATCH, collate_fn=list))
+    # Under a mix the global batch must divide an epoch, on any number of machines.
+    if global_batch:
+        batches = {"batch_sampler": dataset.batch_sampler(global_batch=int(global_batch[0]))}
+    else:
+        batches = {"batch_size": BATCH}
+    loader = reshuffle.torch.EpochLoader(DataLoader(dataset, collate_fn=list, **batches))
     last_commit = None
     if CHECKPOINT.exists():
         last_commit, state = torch.load(CHECKPOINT)
