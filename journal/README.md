@@ -740,5 +740,6 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A machine is lost while all ranks wait for an epoch](a-loss-while-all-ranks-wait.md)
 - [A late quorum could still complete an early eviction, under the next master](a-late-quorum-under-the-next-master.md)
 - [A torchrun that was away](a-torchrun-that-was-away.md)
+- [Hours of churn](hours-of-churn.md)
 - [A replacement does not take over a master](masters-are-not-replenished.md)
 - [The checks after stores, lost machines, lanes and views](checks-after-stores-and-lost-machines.md)

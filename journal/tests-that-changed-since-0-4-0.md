@@ -141,7 +141,7 @@ If the third was mirrored between two looks, the wait never ended. The launch th
 
 ## With mixes, takedowns and churn
 
-A tester who wrote none of these changes read every change to an existing test or judge from `ecd9039a` to `949d9b11`, and the master's quorums from `27fc74b5`. No bug was planted.
+A tester who wrote none of these changes read every change to an existing test or judge from `ecd9039a` to `1cc75b95`, and the master's quorums from `27fc74b5`. No bug was planted.
 
 ### Looser, or narrower
 
@@ -151,11 +151,20 @@ A tester who wrote none of these changes read every change to an existing test o
 | `judge/eviction.rs`, `judge/legs.rs` | Under a mix, a disk need not hold an even share of the corpus, and a source counts as thinned once any mix has thinned it. | The same for every job without mixes. |
 | The check of promises | A third of the `Stream` jobs use `group`, two thirds have `on_error` in place of the filter, and `takedowns` is a new round. | No rule changed. Fewer jobs have a filter stage, and old seeds draw other jobs. |
 | Ten tests in `situations.rs` | They have new seeds, since the old ones no longer reached their marks. | The same marks and judges. The old seeds run in no test now. Each was replayed once for this review, and passes. |
+| `test_file_order.py` | On a busy machine, each sender that the master calls slow may cost one more read-ahead. The early start's later ranges are held back. | **Looser, also in fault tests:** the product's own verdict widens its limit, after one wait of 0.25 s for a core. The first samples no longer race a pass that runs freely. |
+| `test_with_little_spare_a_wiped_worker_costs_under_two_slices_…` | The wipe waits until all spares are full, and the lower limit is 0.5 slices and not 1. | **Narrower: a fault's timing changed so that it passes.** An earlier wipe may cost over two slices, and this test no longer shows that. |
+| `test_a_launch_goes_on_while_an_automatic_sender_refuses_to_start` | `--launch-timeout` is 10 s and not 5, and the sender fails once more. | A limit changed. It is as strict if the failures still outlast the timeout. The test counts them, and does not time them. |
+| `test_read_ahead.py` | It lets the hints end between reads. | Narrower: reads in quick succession may leave the rest unread, and that is no longer checked. |
+| `test_it_outlasts_indexing_anew_and_follows_samples_that_move` | Another row that has moved up to a taken-down key stays. | By the new rule itself, which binds bytes. |
+| `test_after_a_failure_a_spare_awaits_the_next_launch`, `test_progress.py` | The head fails first. The pace is read once half has been sent. | Narrower by one order of events, and by the first half of a fill. |
 
 ### As strict, or stricter
 
 | Test or judge | Change | Verdict |
 |---|---|---|
+| Two tests in `situations.rs` | Scripts replace their seeds. | Stricter: ten seeds must each hit the mark, and the old seeds still run. |
+| `test_launch_losses.py`, `test_lost_machines.py`, `test_slow_sender.py`, `test_store_passes.py`, `test_ranges.py`, `test_threads.py`, `test_starved_trainers.py`, `start_elastic` | They wait for an event, force an order, or allow for rounding. | As strict: the same things are asserted. |
+| `test_mix_jobs.py` | Printed shares leave holes out. | As strict under the new rule. |
 | `judge/ballot.rs` | A member whose eviction is still open counts as awaited for a late quorum. | Stricter. |
 | `planted_bugs.py` | The late quorum's bug is planted in the new code, and four bugs are new. | As strict: it still excuses an evicted member's absence. |
 | Seed 16240000286; `test_machines_with_other_ranks_stage_nothing_again` | Both were expected to fail, and now must pass. The second has another case. | Stricter. |

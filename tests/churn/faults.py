@@ -10,7 +10,7 @@ from .fleet import Fleet
 
 Fault = Callable[[Fleet, Random, float | None], None]
 FAULTS: dict[str, Fault] = {}
-# These are drawn only with `--all-faults`. Those in a rendezvous can end the launch, as they do without reshuffle.
+# Only `--all-faults` draws these. Those in a rendezvous can end the launch, as under bare torchrun.
 FURTHER = {"split", "cut_the_head", "pause_the_head", "short_pause", "short_cut_beside_a_spare"}
 FURTHER |= {"pause_in_a_rendezvous", "displace_in_a_rendezvous"}
 

@@ -29,7 +29,7 @@ def committed_steps(events: list[Event]) -> list[Event]:
 
 
 def breaches(events: list[Event], checksums: dict[str, int], mixes: Mixes | None = None) -> Iterator[str]:
-    """A sample may come twice only as padding of the group that ends its epoch. The last epoch may be short."""
+    """Only the padding of the group that ends an epoch may come twice. The last epoch may be short."""
     for event in events:
         for key, checksum in event.get("samples", []):
             if checksums.get(key) != checksum:
@@ -79,7 +79,7 @@ def breaches_of_mixes(epochs: list[Counter[str]], checksums: dict[str, int], mix
 
 
 def standstills(events: list[Event], faults: list[tuple[float, str]]) -> Iterator[tuple[float, str]]:
-    """For each two steps of a group in a row, the time between them that no cut or pause explains, and the last fault.
+    """The time between each two steps of a group that no cut or pause explains, and the last fault.
 
     A cut explains twice its length, since TCP doubles its wait after each try. A displaced machine is
     frozen for no set time, and its old group may take a step when it wakes.
