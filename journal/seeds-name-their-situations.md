@@ -62,4 +62,4 @@ The script checks the overruling and not the refusal. Three attempts to script t
 
 We left the product as it is. It could put the addition off until the next epoch, as it does while some worker has kept running. But after a real relaunch that would change the epochs which the addition was confirmed for.
 
-No judge was changed. This seed and the three above are the cases of the ignored test `seeds_beyond_the_fault_model_keep_the_promises`. [A second reading](tests-that-changed-since-0-4-0.md#four-seeds-that-still-fail) traces all four.
+No judge was changed. This seed and the three above were the cases of one ignored test, until [a script replaced them](tests-that-changed-since-0-4-0.md#a-script-replaces-the-four-seeds-that-failed). [A second reading](tests-that-changed-since-0-4-0.md#four-seeds-that-still-fail) traces all four.

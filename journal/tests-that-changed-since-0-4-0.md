@@ -150,6 +150,14 @@ Two earlier scripts took the request back before the master had the worker's vot
 **A founding that lost a race.** A master stops as soon as its ledger has an uncommitted founding, and the other is given `init`. The only worker is then wiped, and reaches only the first master. The old seed's masters raced within a launch; the script's job is started by hand.
 The script also demands that no ledger ends with another run than the one that won.
 
+## A script replaces the four seeds that failed
+
+After the same changes of timing, [all four seeds](#four-seeds-that-still-fail) of `seeds_beyond_the_fault_model_keep_the_promises` passed, so that ignored test no longer showed its known issue. Nothing had been fixed. They now run in `seeds_that_once_failed_pass`.
+`limits::read_on_after_an_addition_is_back` takes the steps of seed 513480001326, and ends in the same breach: "w2 took its slice away before all its ranks had asked for another". Its trainer is paused from the release until after the restarts, and is not told that the release is overruled.
+The ignored test is now `a_worker_serves_its_trainers_slice_after_the_ledger_and_disks_have_gone_back`. A passing test pins the breach's words, and shows that the trainer reads its slice if the ledger is not restored.
+
+**What no test shows now.** The causes of the other three seeds: two lines of history with the same release and other drops, a judge that compares the ballots of two runs, and one that counts a master as heard because it once had another run. About 12,000 neighbouring seeds all passed.
+
 ## Races found by reading
 
 An engineer who wrote none of the new tests read them for races, logged how near each passing bound came, and ran them while their processes were stopped at random for up to 0.8 s.

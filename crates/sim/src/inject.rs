@@ -248,6 +248,11 @@ impl World {
         self.processes.entry(node).and_modify(|process| process.paused_until = until);
     }
 
+    pub fn resume(&mut self, host: Host) {
+        self.pause(host, self.now);
+        self.wake(host, self.now);
+    }
+
     fn any_end(&mut self, node: Host) -> Option<End> {
         let ends: Vec<_> = self.processes.get(&node)?.ends.values().copied().collect();
         (!ends.is_empty()).then(|| self.random.pick(&ends))

@@ -130,6 +130,31 @@ pub fn ask_again_after_the_ledger_is_lost(are_disks_put_back: bool) -> Verdict {
 /// Only if the ledger was restored along with the wipe has that epoch begun without the addition. The master then takes
 /// the addition back in, and overrules the release, since its slices lack the added samples.
 pub fn bring_back_an_addition(is_ledger_restored: bool) -> Verdict {
+    let world = epoch_after_an_addition(is_ledger_restored, None)?;
+    let launcher = world.launcher.borrow();
+    let is_overruled = launcher.release.as_ref().is_some_and(|it| launcher.launch.overrules(it));
+    ensure!(!is_overruled, "barrier: the release that trainers hold is overruled");
+    Ok(())
+}
+
+/// As [`bring_back_an_addition`], with a trainer that is handed its slice before the restarts and reads it after them.
+pub fn read_on_after_an_addition_is_back(is_ledger_restored: bool) -> Verdict {
+    let trainer = Host::Trainer(2, 0);
+    let mut world = epoch_after_an_addition(is_ledger_restored, Some(trainer))?;
+    world.resume(trainer);
+    let until = world.now + A_WHILE;
+    while world.now < until {
+        // Like a real trainer, this one is not told that its release is overruled.
+        world.launcher.borrow_mut().launch = Default::default();
+        world.step()?;
+    }
+    world.launcher.borrow_mut().launch = Default::default();
+    ensure!(world.all_have_read(), "script: the trainer has not read its slice");
+    Ok(())
+}
+
+/// The steps of [`bring_back_an_addition`]. The slow trainer is paused from the second release on.
+fn epoch_after_an_addition(is_ledger_restored: bool, slow_trainer: Option<Host>) -> Result<World, String> {
     let mut scenario = job_of_three();
     scenario.spec = scenario.spec.with_readers(3);
     scenario.spec.scheme = SchemeKind::Grid;
@@ -157,6 +182,9 @@ pub fn bring_back_an_addition(is_ledger_restored: bool) -> Verdict {
     world.launcher.borrow_mut().resting = false;
     let is_released = world.run_until(world.now + A_WHILE, |world| world.releases() == 2)?;
     ensure!(is_released, "script: the second epoch did not begin");
+    if let Some(trainer) = slow_trainer {
+        world.pause(trainer, world.now + FOR_GOOD);
+    }
     world.launcher.borrow_mut().resting = true;
     world.run_for(A_WHILE)?;
 
@@ -166,10 +194,7 @@ pub fn bring_back_an_addition(is_ledger_restored: bool) -> Verdict {
         world.swap_disk(worker, copy, RESTART_AFTER)?;
     }
     world.run_for(A_WHILE)?;
-    let launcher = world.launcher.borrow();
-    let is_overruled = launcher.release.as_ref().is_some_and(|it| launcher.launch.overrules(it));
-    ensure!(!is_overruled, "barrier: the release that trainers hold is overruled");
-    Ok(())
+    Ok(world)
 }
 
 /// A named job with one rank on each worker, and no fault but those of the script.

@@ -110,9 +110,4 @@ impl World {
         self.launcher.borrow_mut().resting = false;
         self.run_for(A_WHILE)
     }
-
-    fn resume(&mut self, host: Host) {
-        self.pause(host, self.now);
-        self.wake(host, self.now);
-    }
 }

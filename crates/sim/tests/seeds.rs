@@ -257,6 +257,7 @@ fn seeds_that_once_failed_pass() {
         300_500_000_048, 300_500_000_059, 300_500_000_072, 300_500_000_088, 300_500_000_313, 301_390_000_108,
         302_390_000_116, 308_197_001_645, 400_390_060_130, 401_890_080_699, 402_390_010_127, 413_020_004_166,
         413_181_000_330, 500_181_000_425, 502_192_000_248, 502_192_000_326, 513_440_000_873, 513_441_001_702,
+        13_470_005_009, 14_220_004_392, 513_460_000_976, 513_480_001_326,
     ];
     SEEDS.par_iter().for_each(|&seed| assert_eq!(run(seed).err(), None, "seed {seed}"));
 }
@@ -294,12 +295,15 @@ fn an_addition_that_comes_back_overrules_a_release_only_if_the_ledger_was_restor
     assert_eq!(breach, "barrier: the release that trainers hold is overruled");
 }
 
-/// Each of these seeds goes past a limit of the fault model before a judge objects. `journal/seeds-name-their-situations.md`
-/// gives the causes.
+#[test]
+fn a_worker_refuses_a_slice_after_an_addition_is_back_only_if_the_ledger_was_restored_with_the_wipe() {
+    assert_eq!(limits::read_on_after_an_addition_is_back(false), Ok(()));
+    let breach = limits::read_on_after_an_addition_is_back(true).unwrap_err();
+    assert_eq!(breach, "barrier: w2 took its slice away before all its ranks had asked for another");
+}
+
 #[test]
 #[ignore = "a known issue"]
-fn seeds_beyond_the_fault_model_keep_the_promises() {
-    let seeds = [13_470_005_009, 14_220_004_392, 513_460_000_976, 513_480_001_326];
-    let failures = Vec::from_iter(seeds.into_iter().filter_map(|seed| Some((seed, run(seed).err()?))));
-    assert!(failures.is_empty(), "{failures:#?}");
+fn a_worker_serves_its_trainers_slice_after_the_ledger_and_disks_have_gone_back() {
+    assert_eq!(limits::read_on_after_an_addition_is_back(true), Ok(()));
 }
