@@ -10,6 +10,11 @@ from cluster import assert_whole, wait_until
 from memory_bucket import bucket
 
 
+def is_sending(cluster, sender):
+    nodes = cluster.status()["nodes"]
+    return any((it["name"], it["presence"], it.get("problem")) == (sender, "live", None) for it in nodes)
+
+
 @pytest.mark.parametrize("transport", ["relay", "multicast", "peers"])
 def test_a_refill_does_not_wait_for_a_sender_whose_store_hangs(up, monkeypatch, transport):
     corpus = {f"{number}.bin": random.Random(number).randbytes(400_000) for number in range(60)}
@@ -21,9 +26,12 @@ def test_a_refill_does_not_wait_for_a_sender_whose_store_hangs(up, monkeypatch, 
             held_up.append(request.path)
             is_over.wait()
 
+    def let_the_other_ask_first(_request):
+        wait_until(lambda: held_up or not hangs.is_set(), "the other sender has asked")
+
     with bucket(monkeypatch, objects, interfere=interfere):
         bad_store = os.environ["AWS_ENDPOINT_URL"]
-        with bucket(monkeypatch, objects):
+        with bucket(monkeypatch, objects, interfere=let_the_other_ask_first):
             # With so little spare, peers have next to nothing of the lost slice.
             flags = ["--transport", transport, "--senders", 2, "--spare", 0.1]
             cluster = up(3, *flags, corpus="s3://bucket/data")
@@ -32,7 +40,7 @@ def test_a_refill_does_not_wait_for_a_sender_whose_store_hangs(up, monkeypatch, 
             cluster.restart("s1")
             cluster.epoch(0)
             cluster.epoch(1)
-            wait_until(lambda: "s1" in [it["name"] for it in cluster.status()["nodes"]], "both senders run")
+            wait_until(lambda: is_sending(cluster, "s1"), "both senders run")
             hangs.set()
             try:
                 cluster.wipe("w1")

@@ -20,8 +20,8 @@ use crate::{
 };
 
 /// Time enough for nodes to find a master, and for that to decide.
-const A_WHILE: Duration = Duration::from_secs(15);
-const FOR_GOOD: Duration = Duration::from_secs(3600);
+pub(crate) const A_WHILE: Duration = Duration::from_secs(15);
+pub(crate) const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 /// A partition leaves the standby with one worker of three, and an operator drops a sample there. The leader and the
 /// other two hear nothing of that, and a trainer of theirs restarts.
@@ -31,7 +31,7 @@ pub fn drop_behind_a_partition(is_forced: bool) -> Verdict {
     let mut scenario = Scenario { masters: 2, shares_a_ledger: false, ..job_of_three() };
     scenario.spec = scenario.spec.with_readers(3);
     scenario.spec.scheme = SchemeKind::Grid;
-    let mut world = World::resting_after_a_release(scenario)?;
+    let mut world = World::new(scenario, 0, Trace::default()).rest_after_a_release()?;
     let standby = world.standby()?;
 
     world.cut_off(&[standby, Host::Worker(1)], FOR_GOOD);
@@ -56,7 +56,7 @@ pub fn drop_behind_a_partition(is_forced: bool) -> Verdict {
 /// forced ballot from before it is the only excuse.
 pub fn upgrade_after_one_side_is_lost(is_forced: bool) -> Result<Marks, String> {
     let scenario = Scenario { masters: 2, shares_a_ledger: false, evict_after: FOR_GOOD, ..job_of_three() };
-    let mut world = World::resting_after_a_release(scenario)?;
+    let mut world = World::new(scenario, 0, Trace::default()).rest_after_a_release()?;
     let standby = world.standby()?;
 
     world.cut_off(&[standby, Host::Worker(1)], 2 * A_WHILE);
@@ -89,7 +89,7 @@ pub fn upgrade_after_one_side_is_lost(is_forced: bool) -> Result<Marks, String> 
 pub fn ask_again_after_the_ledger_is_lost(are_disks_put_back: bool) -> Verdict {
     let mut scenario = job_of_three();
     scenario.spec.spare = 0.0;
-    let mut world = World::resting_after_a_release(scenario)?;
+    let mut world = World::new(scenario, 0, Trace::default()).rest_after_a_release()?;
     let first_release = world.launcher.borrow().release.clone();
 
     // The last copies from before the second release have given up the first slice to make room.
@@ -130,12 +130,37 @@ pub fn ask_again_after_the_ledger_is_lost(are_disks_put_back: bool) -> Verdict {
 /// Only if the ledger was restored along with the wipe has that epoch begun without the addition. The master then takes
 /// the addition back in, and overrules the release, since its slices lack the added samples.
 pub fn bring_back_an_addition(is_ledger_restored: bool) -> Verdict {
+    let world = epoch_after_an_addition(is_ledger_restored, None)?;
+    let launcher = world.launcher.borrow();
+    let is_overruled = launcher.release.as_ref().is_some_and(|it| launcher.launch.overrules(it));
+    ensure!(!is_overruled, "barrier: the release that trainers hold is overruled");
+    Ok(())
+}
+
+/// As [`bring_back_an_addition`], with a trainer that is handed its slice before the restarts and reads it after them.
+pub fn read_on_after_an_addition_is_back(is_ledger_restored: bool) -> Verdict {
+    let trainer = Host::Trainer(2, 0);
+    let mut world = epoch_after_an_addition(is_ledger_restored, Some(trainer))?;
+    world.resume(trainer);
+    let until = world.now + A_WHILE;
+    while world.now < until {
+        // Like a real trainer, this one is not told that its release is overruled.
+        world.launcher.borrow_mut().launch = Default::default();
+        world.step()?;
+    }
+    world.launcher.borrow_mut().launch = Default::default();
+    ensure!(world.all_have_read(), "script: the trainer has not read its slice");
+    Ok(())
+}
+
+/// The steps of [`bring_back_an_addition`]. The slow trainer is paused from the second release on.
+fn epoch_after_an_addition(is_ledger_restored: bool, slow_trainer: Option<Host>) -> Result<World, String> {
     let mut scenario = job_of_three();
     scenario.spec = scenario.spec.with_readers(3);
     scenario.spec.scheme = SchemeKind::Grid;
     scenario.plan_changes();
     scenario.faults.clear();
-    let mut world = World::resting_after_a_release(scenario)?;
+    let mut world = World::new(scenario, 0, Trace::default()).rest_after_a_release()?;
     let master = Host::Master(0);
     let backup = world.ledger_store(master).saved.clone();
     let addition = world.addition().ok_or("script: there is nothing to add")?;
@@ -157,6 +182,9 @@ pub fn bring_back_an_addition(is_ledger_restored: bool) -> Verdict {
     world.launcher.borrow_mut().resting = false;
     let is_released = world.run_until(world.now + A_WHILE, |world| world.releases() == 2)?;
     ensure!(is_released, "script: the second epoch did not begin");
+    if let Some(trainer) = slow_trainer {
+        world.pause(trainer, world.now + FOR_GOOD);
+    }
     world.launcher.borrow_mut().resting = true;
     world.run_for(A_WHILE)?;
 
@@ -166,10 +194,7 @@ pub fn bring_back_an_addition(is_ledger_restored: bool) -> Verdict {
         world.swap_disk(worker, copy, RESTART_AFTER)?;
     }
     world.run_for(A_WHILE)?;
-    let launcher = world.launcher.borrow();
-    let is_overruled = launcher.release.as_ref().is_some_and(|it| launcher.launch.overrules(it));
-    ensure!(!is_overruled, "barrier: the release that trainers hold is overruled");
-    Ok(())
+    Ok(world)
 }
 
 /// A named job with one rank on each worker, and no fault but those of the script.
@@ -183,14 +208,13 @@ pub(crate) fn job_of_three() -> Scenario {
 
 impl World {
     /// Trainers have read the first epoch, and ask for no other.
-    fn resting_after_a_release(scenario: Scenario) -> Result<Self, String> {
-        let mut world = Self::new(scenario, 0, Trace::default());
-        world.launcher.borrow_mut().restless = false;
-        let is_released = world.run_until(world.now + A_WHILE, |world| world.releases() == 1)?;
-        world.launcher.borrow_mut().resting = true;
-        let is_read = world.run_until(world.now + A_WHILE, Self::all_have_read)?;
+    pub(crate) fn rest_after_a_release(mut self) -> Result<Self, String> {
+        self.launcher.borrow_mut().restless = false;
+        let is_released = self.run_until(self.now + A_WHILE, |world| world.releases() == 1)?;
+        self.launcher.borrow_mut().resting = true;
+        let is_read = self.run_until(self.now + A_WHILE, Self::all_have_read)?;
         ensure!(is_released && is_read, "script: the first epoch was not read");
-        Ok(world)
+        Ok(self)
     }
 
     /// The master of two that does not lead.
