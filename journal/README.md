@@ -726,6 +726,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Refill from peers](refill-from-peers.md)
 - [The cold start, against WebDataset](the-cold-start.md)
 - [The store in a job's whole life](the-store-in-a-whole-life.md)
+- [Stripes of one large file](stripes-of-one-large-file.md)
+- [Quick polls in a launch](quick-polls-in-a-launch.md)
 - [A slow disk among peers](a-slow-disk.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
 - [Waits as they happen](waits-as-they-happen.md)

@@ -21,7 +21,7 @@ Three runs in turn at `c9444fa8`. The machine's host was busy: its cores waited 
 **With 1 GB, 16 machines are still no faster than 8, unless there is a manifest, and then barely.** The store is read at nearly the ports' rate, and from 8 machines on the shuffle is over before the trainers ask. What remains does not shrink:
 
 - Sixteen imports of PyTorch share 32 cores with the transfer, and take 3.4 to 3.8 s in the two better runs, against 3.0 s for eight. Separate machines would not pay that.
-- From the store's last byte to the command's start takes 0.6 s with 4 machines, 0.7 s with 8, and 0.8 to 1.1 s with 16. That is for gathering the manifest, starting the nodes and the launch's ballot, which we did not time apart.
+- From the store's last byte to the command's start takes 0.6 s with 4 machines, 0.7 s with 8, and 0.8 to 1.1 s with 16. That is for gathering the manifest, starting the nodes and the launch's ballot. [A later trial](quick-polls-in-a-launch.md) timed those apart, and shorter polls gained 0.3 s.
 - With no manifest the import begins only after indexing. To start the command sooner would gain the import, up to 3 s. **It was not tried:** a command may write checkpoints, so it must wait until the launch has ruled out earlier ones, which needs the job's id.
 
 With 4 GB, one run each at `eb9fed07`, epoch 0 ended after 20.3 s on 8 machines and 15.0 s on 16. The store was read in 11.3 and 6.9 s, where the ports allow 8.0 and about 4.0. We have not found the cause of that gap.
@@ -30,7 +30,7 @@ With 4 GB, one run each at `eb9fed07`, epoch 0 ended after 20.3 s on 8 machines 
 Under `relay`, one run each ended after 35.3 s with an early start and 35.6 s without.
 
 **One large file does not come as fast as many small ones.** In one run each at `eb9fed07`, a single tar of 1 GB took 11.0 s with a manifest, against 8.1 s for 64 shards, since it is not [copied while trainers start](the-store-in-a-whole-life.md).
-With no manifest it took 25.1 s and two passes, since one port indexes it and no disk holds it. Nothing was tried for that.
+With no manifest it took 25.1 s and two passes, since one port indexes it and no disk holds it. [A trial with stripes](stripes-of-one-large-file.md) took 11.0 s and one pass, and was reverted as unfinished.
 
 ## The runs before senders copied ahead
 
@@ -84,4 +84,4 @@ So indexing, hashing and sharing are within 0.9 s of the ports, and we did not p
 ## What was not built
 
 - **Sending epoch 0 before trainers ask, where senders have no copies.** [Mirrors have since taken its place](the-store-in-a-whole-life.md#copying-while-trainers-start). It would hide the import too. But the master cannot know that they will ask for epoch 0. A job that resumes on new machines asks for another, and would pay up to a pass more on the link, and with a manifest at the store. That breaks the promise of 1.05 passes, so it needs the user's word, such as a flag of `run`.
-- **Dividing one file among senders.** A corpus of one shard has one holder, and so one port, while it is indexed.
+- **Dividing one file among senders,** beyond [a trial](stripes-of-one-large-file.md). A corpus of one shard has one holder, and so one port, while it is indexed.

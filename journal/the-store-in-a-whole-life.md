@@ -61,3 +61,18 @@ The aim lets an early start add what trainers read during the pass. `tests/test_
   We kept the fetches, since trainers wait for them, and at 240 machines a share is 15 slices.
 - **An added source is read by `corpus add` too,** as a corpus is by `index`.
 - **A job that began with one sender keeps one.** That costs time, and no reads.
+
+## With no room for mirrors, which requests are unavoidable
+
+This is an argument. Nothing was built or measured for it.
+
+Let an epoch want a random fraction *f* of the samples, of about equal sizes, and let no disk have room for the others. A request reads one range, and whatever it brings unwanted is thrown away and read again later.
+Two wanted samples share a request for free only if they are neighbours, which holds for a fraction *f* of them. Every other request that is saved wastes at least one sample, and 1.05 passes allow 0.05 of those for each wanted one.
+So the epoch takes **at least 0.95 − *f* requests a sample**. With eight epochs a pass and samples of 8 KB, that is about 100 requests a MB, against the aim of 0.3. Reading whole shards meets that aim, but takes eight passes.
+
+- **A mix's short epochs: unavoidable,** as long as each is a true shuffle of a small part and nothing can keep the rest. Only room, samples of some MB, or drawing whole runs of neighbours would help, and the last is no true shuffle.
+- **The rest of an epoch: unavoidable by itself when it is short, but not over the job's life.** The next epoch needs all the other samples, and workers have room for it. One pass in file order could bring both. Trainers would then wait for a whole pass, and not for their rest alone.
+- **An addition that is read whole in each epoch: avoidable.** There *f* is 1, and the bound says nothing. The requests come only from each worker fetching its own samples by id. An addition of a small weight is like a mix.
+
+Neither avoidable part is a small change. Senders could join neighbours within one fetch, but a fetch holds one worker's samples, so few are neighbours.
+Both need a stream in file order beside an exchange, which changes the master's goals and the workers' plans for their disks.
