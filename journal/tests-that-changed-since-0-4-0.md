@@ -150,6 +150,8 @@ Two earlier scripts took the request back before the master had the worker's vot
 **A founding that lost a race.** A master stops as soon as its ledger has an uncommitted founding, and the other is given `init`. The only worker is then wiped, and reaches only the first master. The old seed's masters raced within a launch; the script's job is started by hand.
 The script also demands that no ledger ends with another run than the one that won.
 
+**With the rule undone,** each fails under all ten draws. Without the judge's allowance for a slice in between, the first breaks the barrier. Without the advice to empty the folder, the operator forces the second, and a committed record is undone.
+
 ## A script replaces the four seeds that failed
 
 After the same changes of timing, [all four seeds](#four-seeds-that-still-fail) of `seeds_beyond_the_fault_model_keep_the_promises` passed, so that ignored test no longer showed its known issue. Nothing had been fixed. They now run in `seeds_that_once_failed_pass`.
