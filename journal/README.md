@@ -726,6 +726,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Refill from peers](refill-from-peers.md)
 - [The cold start, against WebDataset](the-cold-start.md)
 - [The store in a job's whole life](the-store-in-a-whole-life.md)
+- [Stripes of one large file](stripes-of-one-large-file.md)
+- [Quick polls in a launch](quick-polls-in-a-launch.md)
 - [A slow disk among peers](a-slow-disk.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
 - [Waits as they happen](waits-as-they-happen.md)
@@ -741,6 +743,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A machine is lost while all ranks wait for an epoch](a-loss-while-all-ranks-wait.md)
 - [A late quorum could still complete an early eviction, under the next master](a-late-quorum-under-the-next-master.md)
 - [A torchrun that was away](a-torchrun-that-was-away.md)
+- [Hours of churn](hours-of-churn.md)
 - [A replacement does not take over a master](masters-are-not-replenished.md)
 - [The checks after stores, lost machines, lanes and views](checks-after-stores-and-lost-machines.md)
 - [The checks after the new data path](checks-after-the-new-data-path.md)
