@@ -49,8 +49,15 @@ Two cases had never been tried under real torchrun:
 
 Two of six runs with a new spare had their group after 44 s, and the others after 21 to 25. Those two ran while the cores were busiest, and were not traced.
 
+## A master on the wrong side of the cut
+
+With `--masters 3`, a tester's cut of 75 s still ended the launch, three times of three: the machine heard its own standby, so its agent was never held. A cut-off leader, or a master on the same side of a partition, did the same.
+To trust only a leader would have mended the first case alone. Instead a master's word now counts only once `run` has reached the store, which is what the agent needs. So `run` dials it whenever the head is silent, and not only during a hold.
+Two assertions of the unit test changed with the rule: an agent that cannot reach the store is held though a master is heard, and one whose store is gone is never held.
+
 ## What is left
 
+- A second machine that freezes late in a rendezvous ends the launch. [Bare torchrun does the same](hours-of-churn.md).
 - A machine that was frozen whole wakes its agent some tens of milliseconds before `run` can stop it. If it was frozen inside a rendezvous, that is enough to join. No process can prevent this on its own machine.
 - The hold needs `--rdzv-backend c10d` on torchrun's own line, with the store on the head. With another rendezvous, `run` cannot tell the head's loss from a cut.
 - A cut of 26 to 50 s delays that agent until 52 s. That holds the others up only if they restart meanwhile.

@@ -58,3 +58,4 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_scattered_samples_are_read_in_ranges_with_no_room_for_mirrors` | Workers fetch those samples by id, and [only mirrors turn that into ranges](the-store-in-a-whole-life.md#what-is-left). |
 | `test_a_late_change_sends_no_sample_again_that_a_peer_holds` | A sample's keeper is [found by the present mixes](mixes.md#what-is-left). No fix was tried. |
 | `test_a_replacement_at_another_address_takes_over_a_standby_master` | [No list of masters may grow](masters-are-not-replenished.md) while a folder's list shows that a launch has stopped. |
+| `test_a_launch_outlasts_a_machine_that_freezes_in_a_rendezvous` | The head's agent waits 60 s for the frozen one, and then [fails, as it does with no `run`](hours-of-churn.md). |

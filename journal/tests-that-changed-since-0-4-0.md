@@ -231,3 +231,8 @@ No rule is loosened.
 - **A late quorum is harder to get.** Before, any member that the proposal left out was excused, unless this very ballot evicted it early. Now only one that an operator or a launch has removed is excused. A voter of an open eviction must be present, or silent for all of `--evict-after` by the new master's own count.
 - **Which quorums need no look at the change files** is the same condition, under a new name. Takedowns add a further wait, to ballots and to releases.
 - **A broken machine's 50 s now add up** over one breakdown, and no longer begin anew when a trainer asks again. So it can be told sooner, but only while the others wait and have a warm quorum without it, as before. The ballot that tries all disks needs the usual quorum.
+
+## Two mends that were undone
+
+The reviewer found that two of the mends above changed a fault test's limit or timing. The wipe in `test_peers.py` is as it was, and so are the limits of the fault tests in `test_file_order.py`.
+Three tests there that have no fault still allow one read-ahead for a sender that a busy machine has made slow.

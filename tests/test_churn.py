@@ -4,6 +4,7 @@ import pytest
 
 from churn import judge
 from churn.__main__ import main
+from open_bugs import bug_shows
 
 CHECKSUMS = {"a": 1, "b": 2}
 
@@ -76,6 +77,7 @@ def test_the_judge_sees_a_stall_at_any_time_but_for_what_a_pause_explains():
     [
         "--seed 1 --minutes 1",
         "--faults cut:75",
+        "--faults cut_a_master:75 replace:0 -- --masters 3 --senders 3",
         "--faults displace:8 displace:8 --max-restarts 0",
         "--faults kill --in-the-fill --max-restarts 0 --pass-epochs 8",
         "--faults power_loss --in-the-fill --group-timeout-s 1800 --pass-epochs 8",
@@ -83,4 +85,13 @@ def test_the_judge_sees_a_stall_at_any_time_but_for_what_a_pause_explains():
 )
 def test_an_elastic_torchrun_goes_on_and_commits_each_sample_once(arguments):
     """A wait for `--evict-after` would be a stall of 600 s."""
-    assert main([*arguments.split(), "--stall-limit-s", "120"]) == []
+    assert main(["--stall-limit-s", "120", *arguments.split()]) == []
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+def test_a_launch_outlasts_a_machine_that_freezes_in_a_rendezvous():
+    faults = ["short_pause", "short_cut_beside_a_spare", "pause_in_a_rendezvous:20"]
+    breaches = main(["--seed", "104", "--machines", "5", "--stall-limit-s", "120", "--faults", *faults])
+    with bug_shows():
+        assert breaches == []

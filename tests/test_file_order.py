@@ -106,14 +106,14 @@ class Job:
     def requests(self):
         return sum(store.requests for store in self.stores.values())
 
-    def lost_bytes(self, *lost):
-        """What these senders had read ahead, and so had any that was given up as slow on a busy machine."""
+    def lost_bytes(self):
+        """In a job with no fault: what senders had read ahead, if a busy machine made them slow."""
         slow = re.findall(r"sender (\w+) is slow", (self.nodes.folder / "m.log").read_text())
         is_busy = any(longest_wait_for_a_core_s(it.pid) > 0.25 for it in self.nodes.processes.values())
-        return READ_AHEAD_BYTES * len({*lost, *slow * is_busy})
+        return READ_AHEAD_BYTES * len(set(slow)) * is_busy
 
-    def assert_one_pass(self, *lost):
-        assert self.bytes_read() <= 1.05 * self.corpus_bytes + self.lost_bytes(*lost)
+    def assert_one_pass(self, more_bytes=0):
+        assert self.bytes_read() <= 1.05 * self.corpus_bytes + more_bytes
         assert self.requests() <= 0.3 * self.corpus_bytes / 1e6
 
     def first_epoch_with(self, fault):
@@ -269,7 +269,7 @@ def test_a_launch_sends_its_copies_before_any_trainer_asks(site, monkeypatch, ep
 def test_the_others_finish_the_pass_of_a_sender_that_is_lost(job_on, large, number):
     job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
     assert_delivered(job.first_epoch_with(lambda: job.nodes.processes["s1"].send_signal(number)), large[1])
-    job.assert_one_pass("s1")
+    job.assert_one_pass(READ_AHEAD_BYTES)
 
 
 def test_a_sender_that_slows_to_a_crawl_is_not_waited_for(job_on, large):
@@ -281,7 +281,7 @@ def test_a_sender_that_slows_to_a_crawl_is_not_waited_for(job_on, large):
 
     parts = job.first_epoch_with(slow_down)
     assert job.stores["s1"].waiting > 0
-    job.assert_one_pass("s1")
+    job.assert_one_pass(READ_AHEAD_BYTES)
     assert_delivered(parts, large[1])
 
 

@@ -68,19 +68,13 @@ def test_the_next_epoch_arrives_while_trainers_read_and_large_samples_go_in_stri
 
 
 def test_with_little_spare_a_wiped_worker_costs_under_two_slices_and_a_paused_one_what_it_owes(tmp_path):
-    def has_filled_its_spare(worker):
-        return worker["disk_used_bytes"] > 1.05 * slice_bytes(corpus, cluster)
-
     corpus = write_corpus(tmp_path / "corpus", 600, 10_000)
     with Cluster(tmp_path / "corpus", tmp_path / "run", 6, *PEERS, "--spare", 0.1) as cluster:
         cluster.epoch(0)
-        # If only w2 had filled its spare, it would lose that on top of the two slices.
-        wait_until(lambda: all(map(has_filled_its_spare, cluster.status()["workers"])), "spares are full")
         cluster.wipe("w2")
         assert_whole(cluster.epoch(0), corpus)
         assert_whole(cluster.epoch(1), corpus)
-        # What it owes comes from a sender only if others ask before it is refilled.
-        assert 0.5 < figures(cluster, 1)["link_bytes"] / slice_bytes(corpus, cluster) < 2
+        assert 1 < figures(cluster, 1)["link_bytes"] / slice_bytes(corpus, cluster) < 2
 
         cluster.signal("w4", signal.SIGSTOP)
         others = [name for name in cluster.workers if name != "w4"]

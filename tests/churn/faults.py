@@ -12,7 +12,7 @@ Fault = Callable[[Fleet, Random, float | None], None]
 FAULTS: dict[str, Fault] = {}
 # Only `--all-faults` draws these. Those in a rendezvous can end the launch, as under bare torchrun.
 FURTHER = {"split", "cut_the_head", "pause_the_head", "short_pause", "short_cut_beside_a_spare"}
-FURTHER |= {"pause_in_a_rendezvous", "displace_in_a_rendezvous"}
+FURTHER |= {"pause_in_a_rendezvous", "displace_in_a_rendezvous", "cut_a_master"}
 
 
 def fault(strike: Fault) -> Fault:
@@ -98,6 +98,17 @@ def cut(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
     fleet.note_fault(f"cut:{lasts_s:g} {(host := victim(fleet, rng))}")
     with unplugged(fleet, host):
         time.sleep(lasts_s)
+
+
+@fault
+def cut_a_master(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
+    """As `cut`, of a machine that still hears its own master. The head's is left alone."""
+    hosts = [it for it in fleet.members() if it != fleet.head and "master" in fleet.machines[it].nodes()]
+    if hosts:
+        lasts_s = rng.randint(40, 110) if lasts_s is None else lasts_s
+        fleet.note_fault(f"cut_a_master:{lasts_s:g} {(host := rng.choice(hosts))}")
+        with unplugged(fleet, host):
+            time.sleep(lasts_s)
 
 
 @fault
