@@ -54,6 +54,8 @@ Two of six runs with a new spare had their group after 44 s, and the others afte
 With `--masters 3`, a tester's cut of 75 s still ended the launch, three times of three: the machine heard its own standby, so its agent was never held. A cut-off leader, or a master on the same side of a partition, did the same.
 To trust only a leader would have mended the first case alone. Instead a master's word now counts only once `run` has reached the store, which is what the agent needs. So `run` dials it whenever the head is silent, and not only during a hold.
 Two assertions of the unit test changed with the rule: an agent that cannot reach the store is held though a master is heard, and one whose store is gone is never held.
+A reviewer found that the first version freed the agent as soon as the cut healed, before the head could say that its place was taken. A master's 12 s now begin then.
+With the first version, the tester's script gave a group of all four 8.7 s after the cut had healed (one run).
 
 ## What is left
 

@@ -131,7 +131,10 @@ impl AgentGuard {
             let Streak { first, last } = self.masters;
             match probe() {
                 Store::Reached => self.hear(last, last - first >= MASTER_VOUCHES_AFTER),
-                Store::Unreachable if self.is_held => self.cut_for = self.cut_for.max(head_silence),
+                // The head's time to speak begins when the cut has healed.
+                Store::Unreachable if self.is_held => {
+                    (self.cut_for, self.masters) = (self.cut_for.max(head_silence), Streak::at(last));
+                }
                 Store::Unreachable => {}
                 Store::Gone => (self.heard_at, self.cut_for) = (now, Duration::ZERO),
             }
@@ -224,9 +227,11 @@ mod tests {
     fn a_silent_head_alone_holds_no_agent_for_long() {
         assert_eq!(Machine::new().spend(200, false, true, Reached), [Run]);
         assert_eq!(Machine::new().spend(200, false, false, Gone), [Run]);
-        let mut machine = Machine::new();
-        machine.spend(20, false, false, Unreachable);
-        assert_eq!(machine.spend(11, false, true, Reached), [Hold]);
-        assert_eq!(machine.spend(3, false, true, Reached), [Hold, Run]);
+        for hears_master in [false, true] {
+            let mut machine = Machine::new();
+            machine.spend(20, false, hears_master, Unreachable);
+            assert_eq!(machine.spend(11, false, true, Reached), [Hold]);
+            assert_eq!(machine.spend(3, false, true, Reached), [Hold, Run]);
+        }
     }
 }
