@@ -210,7 +210,8 @@ def test_keys_for_the_manifest_alone_open_no_sample_that_is_taken_down(
 @pytest.mark.parametrize("missing", ["not found", "denied"])
 def test_one_denial_before_a_release_hides_no_takedown(up, store, folder, samples, url, take_down, missing):
     output_of("index", folder, "--manifest", url)
-    job, keys, denials = up(1, "--manifest", url, "--readers", 2, corpus=folder), list(samples), iter([403])
+    job, keys = up(1, "--manifest", url, "--readers", 2, corpus=folder), list(samples)
+    denials = iter([403, 403])  # A web server that denies a HEAD is asked with a GET too.
     job.epoch(0)
 
     def deny(request):
