@@ -36,6 +36,8 @@ The first rule guessed (commit 2fd9d18d has it). In another manifest a takedown 
 | Bytes, the list names all copies, and a rewritten key is refused | Chosen |
 
 So equal bytes mean the same in the first manifest as in any later one. The price is a pass over the whole manifest for each takedown, and that one of two copies cannot be taken down alone.
+At first a rewritten key was refused only if its old bytes were gone. A second tester kept an old copy of the shard beside the one with a new column, and the key was served again.
+That looks just like a new row put in before the old one, so both are now refused. `test_it_outlasts_indexing_anew_…` has such a row, and now follows the error's advice.
 The validation split cannot change, so the file notes which contents it had too. Only a copy that is new there counts.
 
 A key with other bytes is plainly another sample in two cases: the takedown's bytes are elsewhere, or its own manifest has the new bytes. Otherwise "encoded anew" and "replaced" look alike, and we refuse.

@@ -215,14 +215,17 @@ def test_it_outlasts_indexing_anew_and_follows_samples_that_move(store, folder, 
     take_down(manifest, ["a.jsonl#1", "b.jsonl#0", "c.jsonl#0"])
     (folder / "b.jsonl").rename(folder / "renamed.jsonl")
     (folder / "c.jsonl").write_text("\n".join([rows[8], *rows[6:8]]))
-    output_of("index", folder, "--manifest", manifest)
-    left = {"a.jsonl#0", "a.jsonl#2", "renamed.jsonl#1", "renamed.jsonl#2", "c.jsonl#0", "c.jsonl#2"}
-    assert visible(folder, manifest) == left
+    assert '"c.jsonl#0"' in refusal("index", folder, "--manifest", manifest)
     (note,) = store.root.glob("job.found-*")
+    (replaced,) = store.root.glob("job." + "[0-9a-f]" * 16)
+    (folder / "c.jsonl").rename(folder / "d.jsonl")
+    output_of("index", folder, "--manifest", manifest)
+    left = {"a.jsonl#0", "a.jsonl#2", "renamed.jsonl#1", "renamed.jsonl#2", "d.jsonl#0", "d.jsonl#2"}
+    assert visible(folder, manifest) == left
+    (note,) = set(store.root.glob("job.found-*")) - {note}
     note.write_text(note.read_text().replace('"samples":"', '"samples":"AAAA'))
     assert visible(folder, manifest) == left
     # A takedown that raced with the indexing has the manifest that was replaced.
-    (replaced,) = store.root.glob("job." + "[0-9a-f]" * 16)
     take_down(replaced, ["a.jsonl#0"])
     take_down(manifest, ["a.jsonl#2"])
     assert visible(folder, manifest) == left - {"a.jsonl#0", "a.jsonl#2"}

@@ -77,6 +77,17 @@ def test_a_rewritten_sample_is_refused_until_its_takedown_is_repeated(
     assert rows_of(folder, job) == "023"
 
 
+def test_an_old_copy_does_not_vouch_for_a_rewritten_sample(store, folder, index_rows, take_down):
+    job = store.root / "job"
+    index_rows("0123")
+    take_down(job, ["a.jsonl#1"])
+    shutil.copy(folder / "a.jsonl", folder / "old.jsonl")
+    done = index_rows("0123", score=1)
+    assert (done.returncode, '"a.jsonl#1"' in done.stderr) == (2, True)
+    take_down(job, ["a.jsonl#1"])
+    assert rows_of(folder, job) == "002233"
+
+
 def test_at_a_new_url_only_the_former_manifest_shows_that_rows_have_moved_up(
     store, folder, index_rows, take_down
 ):

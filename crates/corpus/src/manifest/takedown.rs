@@ -36,7 +36,7 @@ pub struct Takedown {
 #[serde(deny_unknown_fields)]
 pub struct TakenSamples {
     pub samples: SampleSet,
-    /// They have the key of a sample whose bytes are gone, and bytes that the takedown's own manifest is not known to
+    /// They have the key of a sample that was taken down, and bytes that the takedown's own manifest is not known to
     /// have. So each may be that sample in another encoding, or a new one.
     pub rewritten: SampleSet,
 }
@@ -112,16 +112,14 @@ impl Takedown {
         let (training, mut found) = (whole.sizes().samples(), Vec::new());
         let mut changed = FxHashMap::<_, Vec<_>>::default();
         for (number, (takedown, marks)) in takedowns.iter().zip(&marks).enumerate() {
-            let (mut lacking, mut samples) = (FxHashMap::<_, usize>::default(), Vec::new());
-            marks.iter().for_each(|it| *lacking.entry(it.content).or_default() += 1);
-            for (content, count) in &mut lacking {
-                let (is_held_out, before) = (takedown.held_out.binary_search(content).is_ok(), samples.len());
-                let all = by_content.get(content).into_iter().flatten().copied();
+            let mut samples = Vec::new();
+            for content in contents_of(marks) {
+                let is_held_out = takedown.held_out.binary_search(&content).is_ok();
+                let all = by_content.get(&content).into_iter().flatten().copied();
                 samples.extend(all.filter(|id| id.0 < training || !is_held_out));
-                *count = count.saturating_sub(samples.len() - before);
             }
-            let gone = marks.iter().filter(|it| lacking[&it.content] > 0);
-            let successors = gone.filter_map(|it| by_key.get(&it.key).filter(|now| now.1 != it.content));
+            let successors =
+                marks.iter().filter_map(|it| by_key.get(&it.key).filter(|now| now.1 != it.content));
             successors.for_each(|&now| changed.entry(takedown.manifest).or_default().push((number, now)));
             found.push((samples, Vec::new()));
         }
