@@ -42,6 +42,10 @@ const WAIT_FOR_WORKERS: Duration = ms(1000);
 const RECHECK_PAUSE_AFTER: Duration = ms(2);
 const REPORT_COUNTS_EVERY: Duration = ms(20);
 const REPORT_HINDERED_EVERY: Duration = ms(50);
+/// A relay is behind if many workers have waited this long for a burst. It says so for long enough that an idle sender pings.
+const BEHIND_AFTER: Duration = ms(400);
+const BEHIND_FOR_AT_LEAST: Duration = ms(1000);
+const CHECK_BEHIND_EVERY: Duration = ms(100);
 
 pub struct RelayConfig {
     pub identity: Identity,
@@ -72,6 +76,7 @@ pub struct Relay {
     first_sender_at: Option<Time>,
     report_counts_at: Time,
     report_hindered_at: Time,
+    check_behind_at: Time,
     /// The last that was logged, since such a caller keeps calling.
     other_version: Option<OtherVersion>,
 }
@@ -93,6 +98,7 @@ impl Relay {
             first_sender_at: None,
             report_counts_at: Time::ZERO,
             report_hindered_at: Time::ZERO,
+            check_behind_at: Time::ZERO,
             other_version: None,
         }
     }
@@ -312,6 +318,15 @@ impl Relay {
         }
     }
 
+    /// Among hundreds of relays, a sender's turn comes too seldom for it to find a slow one by its own queue.
+    fn check_behind(&mut self, now: Time, out: &mut Outbox) {
+        if now >= self.check_behind_at {
+            let is_behind = self.job_relays > 1 && self.workers.are_many_kept_waiting(now, BEHIND_AFTER);
+            self.check_behind_at = now + if is_behind { BEHIND_FOR_AT_LEAST } else { CHECK_BEHIND_EVERY };
+            self.senders.tell_whether_behind(is_behind, out);
+        }
+    }
+
     /// Tells the master, again and again, while this relay cannot use its part of the cap. The master then gives
     /// some of that to the others. Returns when to tell it next.
     fn report_hindered(&mut self, now: Time, is_idle: bool, out: &mut Outbox) -> Option<Time> {
@@ -398,6 +413,7 @@ impl Machine for Relay {
         }
         let window_bytes = self.link.window_bytes(self.senders.len() as u64, self.job_relays);
         self.senders.send_due_acks(window_bytes, out);
+        self.check_behind(now, out);
 
         let wake = self.master.poll(now, out, || RoleInfo::Relay { address: self.address.clone() });
         let is_idle = forward_at.is_none();

@@ -39,6 +39,7 @@ pub struct SenderLink {
     /// Crossed or withdrawn.
     pub forwarded_bytes: u64,
     pub ack_is_due: bool,
+    was_told_behind: bool,
     fruitless: Fruitless,
     pub backlog: Backlog,
 }
@@ -87,6 +88,7 @@ impl Senders {
             received_bytes: 0,
             forwarded_bytes: 0,
             ack_is_due: true,
+            was_told_behind: false,
             fruitless: Fruitless::default(),
             backlog: Backlog::default(),
         };
@@ -126,6 +128,14 @@ impl Senders {
         for (&link, sender) in &mut self.links {
             if mem::take(&mut sender.ack_is_due) {
                 out.send(link, &FromRelay::Forwarded { bytes: sender.forwarded_bytes, window_bytes });
+            }
+        }
+    }
+
+    pub fn tell_whether_behind(&mut self, is_behind: bool, out: &mut Outbox) {
+        for (&link, sender) in &mut self.links {
+            if mem::replace(&mut sender.was_told_behind, is_behind) != is_behind {
+                out.send(link, &FromRelay::IsBehind(is_behind));
             }
         }
     }

@@ -367,3 +367,25 @@ fn workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed() {
     let pairs = std::collections::BTreeSet::from_iter([8, 9].into_iter().cycle().take(20).map(ask));
     assert_eq!(pairs.len(), 4);
 }
+
+#[test]
+fn a_relay_tells_its_senders_while_many_workers_wait_for_what_it_has_taken() {
+    let (mut relay, workers) = (relay(), (10..26).map(LinkId));
+    relay.obey(Order::RelayAssignment(RelayAssignment { relays: 2, ..ASSIGNMENT }));
+    relay.senders.add(Time::ZERO, SENDER, Incarnation(2));
+    workers.clone().for_each(|link| relay.workers.add(Time::ZERO, link, format!("w{}", link.0), None));
+    workers.clone().for_each(|link| _ = relay.workers.count_sent(Time::ZERO, link, 1000));
+    let said_at = |relay: &mut Relay, now| {
+        let mut out = Outbox::default();
+        relay.check_behind(now, &mut out);
+        out.actions.pop().map(|action| match action {
+            Action::Send { head, .. } => message::decode::<FromRelay>(&head[LENGTH_BYTES..]).unwrap(),
+            _ => panic!("it only sends"),
+        })
+    };
+    assert_eq!(said_at(&mut relay, ms(300)), None);
+    assert_eq!(said_at(&mut relay, ms(500)), Some(FromRelay::IsBehind(true)));
+    workers.skip(2).for_each(|link| relay.workers.consumed(ms(600), link, 1000));
+    assert_eq!(said_at(&mut relay, ms(700)), None);
+    assert_eq!(said_at(&mut relay, ms(1500)), Some(FromRelay::IsBehind(false)));
+}

@@ -46,6 +46,7 @@ struct Window {
     serial: u64,
     /// The number of the stream's last burst that went this way.
     last_burst: u64,
+    is_behind: bool,
 }
 
 impl Window {
@@ -55,10 +56,11 @@ impl Window {
         window_bytes.saturating_sub(self.sent_bytes - self.forwarded_bytes)
     }
 
-    /// Of the relays with room, the first by this gets the next burst: the shortest queue, and among equals the
-    /// one that has waited longest. Were it the most room, all senders would crowd the same idle relay.
-    fn turn(&self) -> (u64, u64) {
-        (self.sent_bytes - self.forwarded_bytes, self.last_burst)
+    /// Of the relays with room, the first by this gets the next burst: one that is not behind, with the shortest
+    /// queue, and among equals the one that has waited longest. Were it the most room, all senders would crowd
+    /// the same idle relay.
+    fn turn(&self) -> (bool, u64, u64) {
+        (self.is_behind, self.sent_bytes - self.forwarded_bytes, self.last_burst)
     }
 
     /// Counts a burst against the window, which it may overshoot.
@@ -137,6 +139,7 @@ impl Transport for RelayTransport {
                     self.events.push_back(Event::Crossed(chunk));
                 }
             }
+            Ok(FromRelay::IsBehind(is_behind)) => window.is_behind = is_behind,
             Ok(FromRelay::Repair { from, request }) => {
                 self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
             }
@@ -295,5 +298,25 @@ mod tests {
             }
         }
         assert_eq!(bursts.map(|(_, count)| count), [1, 10, 10]);
+    }
+
+    #[test]
+    fn a_relay_that_says_it_is_behind_gets_a_burst_only_when_no_other_has_room() {
+        let (transport, out) = (&mut RelayTransport::new(Incarnation(1)), &mut Outbox::default());
+        let relay = |number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number) };
+        transport.obey(Order::Relays(vec![relay(0), relay(1)]), out);
+        transport.poll(Time::ZERO, &JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(1, |_| 1)), out);
+        let (behind, other) = (LinkId(1), LinkId(2));
+        [behind, other].into_iter().for_each(|link| confirm(transport, link, 0));
+        transport.receive(
+            Time::ZERO,
+            behind,
+            &message::encode(&FromRelay::IsBehind(true))[LENGTH_BYTES..],
+            out,
+        );
+        while transport.relays.state_of(other).unwrap().room_bytes() > 0 {
+            assert_eq!(send_one(transport), other);
+        }
+        assert_eq!(send_one(transport), behind);
     }
 }

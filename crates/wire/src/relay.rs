@@ -222,6 +222,8 @@ pub enum FromRelay {
 
     /// To a sender: this `Fetch` has become urgent.
     Hurry { ticket: u64 },
+    /// To a sender: whether many workers wait for what this relay has taken, so that others should get the stream first.
+    IsBehind(bool),
 }
 
 impl Message for FromRelay {

@@ -291,6 +291,12 @@ impl Workers {
         self.is_congested
     }
 
+    /// Whether over one worker in eight has a queue that has not moved for so long.
+    pub fn are_many_kept_waiting(&self, now: Time, wait: Duration) -> bool {
+        let waiting = self.queues.values().filter(|it| it.queued_bytes() > 0 && now >= it.moved_at + wait);
+        waiting.count() > (self.queues.len() / 8).max(1)
+    }
+
     /// How many were taking part in the stream, at the last check for congestion.
     pub fn active(&self) -> usize {
         self.active
