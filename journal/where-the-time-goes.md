@@ -113,3 +113,7 @@ Three shorter jobs ran once each on the same machines, with slices that fit in m
 
 Do the two changes below remove those tails on 240 machines? And what breaks with 1,000 workers, with slow disks and ports, and in a `reshuffle run` of 240 machines
 from a store, one of which is destroyed?
+
+## The third question
+
+With the worker's new data path, how do today's code and 0.4.0 compare on the same 240 machines? Does `ring` lose its tail, and keep to a cap? What do slow machines cost there, and one that is destroyed in mid-epoch?
