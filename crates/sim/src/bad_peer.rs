@@ -37,9 +37,10 @@ impl World {
         let (message, mut tail) = message::decode_head(&body).expect("nodes send only well-formed messages");
         let (message, tail) = match (misconduct, message) {
             (Misconduct::AlwaysBusy, _) => (FromPeer::Busy, Vec::new()),
-            (Misconduct::RefusesReceipts, FromPeer::Welcome { .. }) => {
-                (FromPeer::Welcome { needs_receipts: false, is_slow: false, callers: 1 }, Vec::new())
-            }
+            (Misconduct::RefusesReceipts, FromPeer::Welcome { .. }) => (
+                FromPeer::Welcome { needs_receipts: false, is_slow: false, callers: 1, percent_held: 100 },
+                Vec::new(),
+            ),
             (Misconduct::NeverAnswers, FromPeer::Blocks(_)) => return None,
             (Misconduct::Garbles, _) => return Some(with_a_bit_flipped(&body, &mut self.random).into()),
             (Misconduct::Trickles, _) => {

@@ -61,8 +61,8 @@ pub enum ToPeer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromPeer {
     /// An owner with room for both of its slices needs no receipts. One `is_slow` if other callers have found it so.
-    /// It divides its speed among so many `callers`.
-    Welcome { needs_receipts: bool, is_slow: bool, callers: u8 },
+    /// It divides its speed among so many `callers`, and holds so many hundredths of its own coming slice.
+    Welcome { needs_receipts: bool, is_slow: bool, callers: u8, percent_held: u8 },
     /// The owner has too many callers, and hangs up.
     Busy,
     /// Its tail is plain [blocks](crate::block) of these lengths and with these vouchers. Samples that the owner lacks are left out.

@@ -200,7 +200,15 @@ impl PeerServer {
                 (caller.is_welcomed, caller.active_at) = (true, now);
                 let needs_receipts = caller.exchange.is_some() && cache.plan().needs_receipts();
                 let is_slow = self.reputation.is_slow(now);
-                out.send(link, &FromPeer::Welcome { needs_receipts, is_slow, callers });
+                out.send(
+                    link,
+                    &FromPeer::Welcome {
+                        needs_receipts,
+                        is_slow,
+                        callers,
+                        percent_held: cache.percent_held(),
+                    },
+                );
             }
             let stays = caller.reading_bytes.is_some()
                 || !caller.requests.is_empty()

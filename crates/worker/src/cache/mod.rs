@@ -174,6 +174,12 @@ impl SampleCache {
         is_verified && !self.reservation.awaits_repack() && !self.policy.erasure.is_pending()
     }
 
+    /// Of the coming slice.
+    pub fn percent_held(&self) -> u8 {
+        let (held, all) = self.plan().slice_progress();
+        (100 * u64::from(held)).checked_div(all.into()).unwrap_or(100) as u8
+    }
+
     /// Starts all the tasks that can run now. Returns when to be polled again, if no task ends before.
     pub fn poll(&mut self, now: Time, demands: Demands, pool: &mut dyn DiskPool) -> Option<Time> {
         self.reservation.yields_room = demands.yields_room;

@@ -372,7 +372,16 @@ impl PeerTransport {
         let Some(exchange) = &mut self.exchange else { return };
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
         match visit.receive(now, opened, exchange.quarantine.next_number(), cache) {
-            Ok(Heard::Welcome { callers }) => exchange.speeds.of(&visit.owner.name).callers = callers,
+            Ok(Heard::Welcome { callers, percent_held }) => {
+                exchange.speeds.of(&visit.owner.name).callers = callers;
+                let is_behind = |theirs| exchange.speeds.is_far_behind(theirs, cache.percent_held());
+                if !visit.owner.is_holder
+                    && self.pacer.bits_per_second.is_none()
+                    && percent_held.is_some_and(is_behind)
+                {
+                    visit.spare_the_owner();
+                }
+            }
             Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
             Ok(Heard::Busy) => {
                 out.close(link);

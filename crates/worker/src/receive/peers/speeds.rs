@@ -34,6 +34,11 @@ const MAY_BE_LATE_BY: Duration = ms(500);
 const MAY_BE_LATE_BY_PART: f64 = 0.05;
 /// Nor for one that will be done within this part of the time that the owners yet to be visited will take.
 const MAY_TAKE_PART_OF_THE_REST: f64 = 0.25;
+/// An owner that holds less than this part of what we do would end last, and serving slows its own copying down. It is
+/// spared only in an exchange that has run so long, among so many owners that one's slice is a small part of the corpus.
+const FAR_BEHIND: f64 = 0.6;
+const SPARED_AFTER: Duration = ms(4000);
+const SPARED_AMONG_OWNERS: usize = 64;
 /// The time constant of an owner's recent rate.
 const RECENT: Duration = ms(500);
 
@@ -175,6 +180,13 @@ impl Speeds {
         is_slow
     }
 
+    /// Whether an owner should be spared our requests, by the hundredths of their coming slices that it and we hold.
+    pub fn is_far_behind(&self, theirs: u8, ours: u8) -> bool {
+        self.awaited >= SPARED_AFTER
+            && self.owners.len() + self.owners_to_come >= SPARED_AMONG_OWNERS
+            && f64::from(theirs) + 1.0 < FAR_BEHIND * f64::from(ours)
+    }
+
     /// Of two in the middle, the quicker.
     fn median_seconds_a_byte(&self) -> Option<f64> {
         let heard = self.owners.values().filter(|speed| speed.bytes > 0);
@@ -208,6 +220,16 @@ mod tests {
         assert!(is_slow(2_500_000, 4, 0));
         assert!(!is_slow(2_500_000, 32, 0));
         assert!(is_slow(500_000, u8::MAX, 0));
+    }
+
+    #[test]
+    fn an_owner_far_behind_with_its_own_slice_is_spared_in_a_long_exchange_among_many() {
+        let speeds =
+            |millis, owners_to_come| Speeds { awaited: ms(millis), owners_to_come, ..Speeds::default() };
+        assert!(speeds(5000, 200).is_far_behind(20, 50));
+        assert!(!speeds(5000, 200).is_far_behind(35, 50));
+        assert!(!speeds(1000, 200).is_far_behind(20, 50));
+        assert!(!speeds(5000, 20).is_far_behind(20, 50));
     }
 
     #[test]

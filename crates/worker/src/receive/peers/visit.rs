@@ -56,8 +56,10 @@ pub struct Request {
 
 /// What a message from the owner comes to.
 pub enum Heard {
+    /// `percent_held` is absent if the owner may be behind only for want of room.
     Welcome {
         callers: u8,
+        percent_held: Option<u8>,
     },
     /// The visit must end.
     Busy,
@@ -127,6 +129,11 @@ impl Visit {
     pub fn awaits_its_last_samples(&self) -> bool {
         let mut firsts = self.requests.iter().flat_map(|request| request.parts.first());
         self.owner.parts.is_empty() && !self.requests.is_empty() && firsts.all(|part| part.stripe == 0)
+    }
+
+    /// Has the owner's samples come from elsewhere, as far as that is quick.
+    pub fn spare_the_owner(&mut self) {
+        self.is_known_slow = true;
     }
 
     pub fn is_known_slow(&self) -> bool {
@@ -206,13 +213,13 @@ impl Visit {
         cache: &SampleCache,
     ) -> Result<Heard, Malformed> {
         match opened.content? {
-            Content::Word(FromPeer::Welcome { needs_receipts, is_slow, callers })
+            Content::Word(FromPeer::Welcome { needs_receipts, is_slow, callers, percent_held })
                 if self.phase == Phase::Greeting =>
             {
                 (self.phase, self.is_known_slow) = (Phase::Welcomed { needs_receipts }, is_slow);
                 let took_s = now.saturating_sub(self.began_at).as_secs_f64();
                 tracing::debug!(owner = self.owner.name, took_s, "a peer greeted");
-                Ok(Heard::Welcome { callers })
+                Ok(Heard::Welcome { callers, percent_held: (!needs_receipts).then_some(percent_held) })
             }
             Content::Word(FromPeer::Busy) if self.phase == Phase::Greeting => Ok(Heard::Busy),
             Content::Word(FromPeer::AtItsCap) => Ok(Heard::AtItsCap),
