@@ -266,6 +266,11 @@ impl Store {
         self.expected_samples = self.held.len() + more_samples;
     }
 
+    /// Says whether the file will have so much room to spare that each tile may have whole pages.
+    pub fn set_roomy(&mut self, is_roomy: bool) {
+        self.runs.aligns_tiles = is_roomy && !self.is_in_memory;
+    }
+
     /// Places a sample, behind the last of its cohort where there is room, and adds it to the next write.
     /// Any earlier copy or draft of it is removed.
     pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {
@@ -591,7 +596,7 @@ impl Store {
         let saving = Saving::of(&key);
         let record = IndexRecord { job, sequence, sample, hash, key, saving, extents, original_size };
         self.has_noted_sizes |= !original_size.is_unknown();
-        let Some(slot) = record.slot_bytes().and_then(|len| self.index.take(len, cohort.departure)) else {
+        let Some(slot) = record.slot_bytes().and_then(|len| self.index.take(len, cohort)) else {
             self.space.free_all(&record.extents);
             return Err(Rejected::RecordTooLong);
         };

@@ -17,14 +17,14 @@ fn a_tile_has_one_band_of_positions_and_the_samples_of_consecutive_callers() {
         let mut layout = reshuffle_plan::layout(&spec, &members);
         // We are the first member, so the last one is our first caller.
         let slice = layout.slice(0, 0);
-        let owners = Vec::from_iter((1..=8).map(|epoch| layout.keepers(epoch, Leg::END, &slice)));
+        let owners = Vec::from_iter((1..=7).map(|epoch| layout.keepers(epoch, Leg::END, &slice)));
         // As far as so many epochs tell: the last in which we have it, before two in a row in which we do not.
         let stay_of = |position: usize, epochs: usize| {
             let ours = (1..=epochs).filter(|epoch| owners[epoch - 1][position] == Some(0));
             ours.fold(0, |stay, epoch| if epoch <= stay + 2 { epoch } else { stay })
         };
         let in_doubt = |epochs| (0..slice.len()).filter(|&it| stay_of(it, epochs) + 2 > epochs).count();
-        let epochs = (1..8).find(|&it| in_doubt(it) <= slice.len() / 256).unwrap_or(8);
+        let epochs = (1..7).find(|&it| in_doubt(it) <= slice.len() / 256).unwrap_or(7);
         let tile = |(position, &sample): (usize, &SampleId)| {
             let turn = workers - owners[0][position].unwrap() as usize;
             let column = match stay_of(position, epochs) {
@@ -37,6 +37,23 @@ fn a_tile_has_one_band_of_positions_and_the_samples_of_consecutive_callers() {
         let expected = BTreeMap::from_iter(slice.iter().enumerate().map(tile));
         let share = plan_for(&spec, &members, (0.into(), Stream::Owners), Vec::new()).share.unwrap();
         assert!(share.tiles.into_iter().eq(expected), "under {scheme}");
+    }
+}
+
+#[test]
+fn a_plan_is_the_same_whether_or_not_its_slice_was_foreseen() {
+    let members = Membership::numbered(WORKERS as usize).unwrap();
+    let spec = JobSpec::of_sizes(SchemeKind::Lookahead, 1.0, SizeProfile::of(12_000, |_| 4000));
+    // Only the first of these is the slice that was foreseen.
+    for (epoch, later_members) in [(1, &members), (2, &members), (1, &Membership::numbered(3).unwrap())] {
+        let first = plan_for(&spec, &members, (0.into(), Stream::Owners), Vec::new());
+        let [with, without] = [first.foresee.map(|task| task.run()), None].map(|foreseen| {
+            let task = task_for(&spec, later_members, (epoch.into(), Stream::Owners), Vec::new());
+            let is_foreseen = foreseen.is_some();
+            let plan = PlanTask { foreseen, ..task }.run().plan;
+            (is_foreseen, plan.coming.unwrap().plan.samples, plan.share.unwrap().tiles)
+        });
+        assert!(with == (true, without.1, without.2), "epoch {epoch}");
     }
 }
 
