@@ -1,16 +1,27 @@
 """A first epoch under `peers` reads a store once, in large ranges, also under faults."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
+import re
 import signal
 import subprocess
+import threading
 
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, Nodes, free_port, in_parallel, output_of, wait_until
+from cluster import (
+    PATIENCE_S,
+    Nodes,
+    free_port,
+    in_parallel,
+    longest_wait_for_a_core_s,
+    output_of,
+    wait_until,
+)
 from counted_bucket import ROW_BYTES, TOKENS, counted_bucket, random_rows, tar_of
 from launches import finish, train
 
@@ -95,8 +106,14 @@ class Job:
     def requests(self):
         return sum(store.requests for store in self.stores.values())
 
-    def assert_one_pass(self, more_bytes=0):
-        assert self.bytes_read() <= 1.05 * self.corpus_bytes + more_bytes
+    def lost_bytes(self, *lost):
+        """What these senders had read ahead, and so had any that was given up as slow on a busy machine."""
+        slow = re.findall(r"sender (\w+) is slow", (self.nodes.folder / "m.log").read_text())
+        is_busy = any(longest_wait_for_a_core_s(it.pid) > 0.25 for it in self.nodes.processes.values())
+        return READ_AHEAD_BYTES * len({*lost, *slow * is_busy})
+
+    def assert_one_pass(self, *lost):
+        assert self.bytes_read() <= 1.05 * self.corpus_bytes + self.lost_bytes(*lost)
         assert self.requests() <= 0.3 * self.corpus_bytes / 1e6
 
     def first_epoch_with(self, fault):
@@ -132,7 +149,7 @@ def test_uneven_shards_are_read_once_in_a_jobs_life(job_on, flags, has_manifest)
     job = job_on(objects).start(*flags, has_manifest=has_manifest)
     for epoch in (0, 1, 5):
         assert_delivered(job.nodes.epoch(epoch), samples)
-    assert job.bytes_read() <= 1.05 * job.corpus_bytes
+    assert job.bytes_read() <= 1.05 * job.corpus_bytes + job.lost_bytes()
     # Every node that has no manifest lists the bucket first.
     assert job.requests() <= 0.3 * job.corpus_bytes / 1e6 + 10 * (not has_manifest)
 
@@ -167,7 +184,7 @@ def test_the_validation_split_comes_beside_a_pass_in_file_order(job_on):
     job = job_on(objects | held_objects).start(selection=("--validation", "val/*"))
     assert_delivered(job.nodes.epoch(0), samples)
     assert_delivered({name: job.connect(name).validation(PATIENCE_S) for name in WORKERS}, held_out)
-    assert job.bytes_read() <= 1.05 * job.corpus_bytes
+    assert job.bytes_read() <= 1.05 * job.corpus_bytes + job.lost_bytes()
     assert job.requests() <= 0.3 * job.corpus_bytes / 1e6 + len(held_out)
 
 
@@ -204,19 +221,29 @@ def test_a_mixture_with_an_addition_and_a_drop_is_read_once_by_new_disks(up, tmp
 
 
 def test_an_early_start_gets_its_first_samples_at_once_and_adds_under_a_tenth(job_on, large):
-    job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
+    job, have_their_first, ranges = job_on(large[0]), [], itertools.count(1)
+
+    def hold_the_later_ranges(request):
+        """So the first samples come before the pass ends, or never."""
+        first, last = map(int, re.findall(r"\d+", request.headers.get("Range", "0-0")))
+        if last - first > 1 << 20 and job.nodes.processes and next(ranges) > 15:
+            wait_until(lambda: len(have_their_first) == len(WORKERS), "all have their first samples")
+
+    for store in job.stores.values():
+        store.answer = hold_the_later_ranges
+    job.start(*SLOWLY, selection=TOKENS)
 
     def read_all(name):
         part = job.connect(name).epoch(0, PATIENCE_S, early_start=True)
         samples = [bytes(part[at]) for at in range(64)]
-        bytes_read_by_then = job.bytes_read()
+        have_their_first.append(bytes_read_by_then := job.bytes_read())
         samples += [bytes(part[at]) for at in range(64, len(part))]
         return bytes_read_by_then, list(zip(part.keys, samples, strict=True))
 
     results = in_parallel(read_all, WORKERS)
     assert sorted(pair for _, pairs in results for pair in pairs) == sorted(large[1].items())
     assert max(bytes_read for bytes_read, _ in results) < 0.7 * job.corpus_bytes
-    assert job.bytes_read() <= 1.1 * job.corpus_bytes
+    assert job.bytes_read() <= 1.1 * job.corpus_bytes + job.lost_bytes()
     assert job.requests() <= len(large[1]) / 10
 
 
@@ -242,7 +269,7 @@ def test_a_launch_sends_its_copies_before_any_trainer_asks(site, monkeypatch, ep
 def test_the_others_finish_the_pass_of_a_sender_that_is_lost(job_on, large, number):
     job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
     assert_delivered(job.first_epoch_with(lambda: job.nodes.processes["s1"].send_signal(number)), large[1])
-    job.assert_one_pass(READ_AHEAD_BYTES)
+    job.assert_one_pass("s1")
 
 
 def test_a_sender_that_slows_to_a_crawl_is_not_waited_for(job_on, large):
@@ -252,9 +279,10 @@ def test_a_sender_that_slows_to_a_crawl_is_not_waited_for(job_on, large):
         # The sender would wait longer than the test does, and only reports a store that has failed for good.
         job.stores["s1"].delay = lambda *_: 20
 
-    assert_delivered(job.first_epoch_with(slow_down), large[1])
+    parts = job.first_epoch_with(slow_down)
     assert job.stores["s1"].waiting > 0
-    job.assert_one_pass(READ_AHEAD_BYTES)
+    job.assert_one_pass("s1")
+    assert_delivered(parts, large[1])
 
 
 def test_a_new_master_goes_on_with_the_pass(job_on, large):
@@ -278,9 +306,17 @@ def test_a_store_that_throttles_is_still_read_once(job_on, large):
 def test_an_object_that_changes_stops_the_pass_until_it_is_put_back(job_on, large):
     objects = dict(large[0])
     job = job_on(objects).start(*SLOWLY, selection=TOKENS)
+    first_request = threading.Lock()
+
+    def change_what_is_asked_for(request):
+        """Which objects are still to be read depends on the senders' speeds."""
+        if "Range" in request.headers and first_request.acquire(blocking=False):
+            name = request.path.rpartition("/")[2]
+            objects[name] = objects[name][: -(1 << 20)] + bytes(1 << 20)
 
     def change_and_put_back():
-        objects["1.bin"] = objects["1.bin"][: -(1 << 20)] + bytes(1 << 20)
+        for store in job.stores.values():
+            store.answer = change_what_is_asked_for
         wait_until(lambda: "changed after" in json.dumps(job.nodes.status()), "the job says why it waits")
         objects.update(large[0])
 
