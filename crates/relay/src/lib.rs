@@ -46,6 +46,8 @@ const REPORT_HINDERED_EVERY: Duration = ms(50);
 const BEHIND_AFTER: Duration = ms(400);
 const BEHIND_FOR_AT_LEAST: Duration = ms(1000);
 const CHECK_BEHIND_EVERY: Duration = ms(100);
+/// Among fewer, a sender finds a slow relay by its own queue there.
+const MANY_RELAYS: u64 = 16;
 
 pub struct RelayConfig {
     pub identity: Identity,
@@ -321,7 +323,8 @@ impl Relay {
     /// Among hundreds of relays, a sender's turn comes too seldom for it to find a slow one by its own queue.
     fn check_behind(&mut self, now: Time, out: &mut Outbox) {
         if now >= self.check_behind_at {
-            let is_behind = self.job_relays > 1 && self.workers.are_many_kept_waiting(now, BEHIND_AFTER);
+            let is_behind =
+                self.job_relays >= MANY_RELAYS && self.workers.are_many_kept_waiting(now, BEHIND_AFTER);
             self.check_behind_at = now + if is_behind { BEHIND_FOR_AT_LEAST } else { CHECK_BEHIND_EVERY };
             self.senders.tell_whether_behind(is_behind, out);
         }

@@ -371,7 +371,7 @@ fn workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed() {
 #[test]
 fn a_relay_tells_its_senders_while_many_workers_wait_for_what_it_has_taken() {
     let (mut relay, workers) = (relay(), (10..26).map(LinkId));
-    relay.obey(Order::RelayAssignment(RelayAssignment { relays: 2, ..ASSIGNMENT }));
+    relay.obey(Order::RelayAssignment(RelayAssignment { relays: 16, ..ASSIGNMENT }));
     relay.senders.add(Time::ZERO, SENDER, Incarnation(2));
     workers.clone().for_each(|link| relay.workers.add(Time::ZERO, link, format!("w{}", link.0), None));
     workers.clone().for_each(|link| _ = relay.workers.count_sent(Time::ZERO, link, 1000));
