@@ -229,3 +229,7 @@ My time limits cut off the first run while 17 trainers still read the last epoch
 
 At first relays spoke up from two on (`24b04ad3`). Two of the simulation's seeds then failed: in 200000015800 an early read waited 5.5 s, and in 400390060506 the first epoch took 4% more than a pass.
 I did not find whether the rule or only the changed timing did that. It now holds from 16 relays on, which the simulation does not reach.
+
+## The last question
+
+Does the sparing hold at full size? And what do a cap and a machine that is destroyed in mid-epoch cost among 240?
