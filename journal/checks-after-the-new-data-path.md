@@ -36,3 +36,10 @@ One document said more than is done. `promises-in-detail.md` had every sample ha
 ## Not checked
 
 A real limit on the page cache, a real device, older kernels (this was 7.3), and mixes under faults of the disk. No job of promise_check writes directly or has tiles, so the stress's cases do not recur by themselves.
+
+## Repeated after the last fixes
+
+At `298a1bda`, both checkers ran 14 jobs on fresh seeds, and the disk stress ran twice. 2,850 new seeds of the simulation, 150 of each of 19 kinds, all passed.
+
+One job stopped (`--launches --transport relay --readers --seed 84311`). All three machines were killed, and a second after the relaunch the master's machine lost power. With no etcd, one of three machines then
+[cannot tell that the earlier launch has ended](what-a-launch-cannot-tell.md), and asks for `--replace`. That is a known issue, which the rig does not allow for. No sample was wrong.
