@@ -39,7 +39,7 @@ A real limit on the page cache, a real device, older kernels (this was 7.3), and
 
 ## Repeated after the last fixes
 
-At `298a1bda`, both checkers ran 14 jobs on fresh seeds, and the disk stress ran twice. 2,850 new seeds of the simulation, 150 of each of 19 kinds, all passed.
+At `298a1bda`, both checkers ran 12 jobs on fresh seeds, and the disk stress ran twice. 2,850 new seeds of the simulation, 150 of each of 19 kinds, all passed.
 
 One job stopped (`--launches --transport relay --readers --seed 84311`). All three machines were killed, and a second after the relaunch the master's machine lost power. With no etcd, one of three machines then
 [cannot tell that the earlier launch has ended](what-a-launch-cannot-tell.md), and asks for `--replace`. That is a known issue, which the rig does not allow for. No sample was wrong.
