@@ -233,3 +233,88 @@ I did not find whether the rule or only the changed timing did that. It now hold
 ## The last question
 
 Does the sparing hold at full size? And what do a cap and a machine that is destroyed in mid-epoch cost among 240?
+
+## The last table
+
+The first table's job, at `79eeecc5`, on yet another set of machines. One run; all samples were right. **0.4.0 did not run on these.**
+
+| the limit | bare rate: median, slowest | mean machine, s | slowest machine, s |
+| --- | --- | --- | --- |
+| network, each way at once | 232, 51 MB/s | 26.3 | 118.8 |
+| disk, a write and a read | 1,860, 515 MB/s | 3.3 | 11.7 |
+| CPU, for those and two hashes | 314, 187 MB/s | 19.3 | 32.1 |
+| network, from the senders or relays | 149, 39 MB/s | 46.1 | 154.6 |
+| **epoch 0 took** | 85.2 s | **1.85 times the limit** |  |
+| **later epochs took** | 81.9, 79.3, 81.9 s | **3.11 times the limit** |  |
+
+| seconds until | epoch 0: half | 90% | last | later epochs: half | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- |
+| start: the worker has joined | 0.5 | 0.5 | 0.5 |  |  |  |
+| plan | 1.1 | 1.1 | 1.1 | 0.1 | 0.1 | 0.4 |
+| the slice has come | 84.5 | 84.8 | 85.2 | 47.1 | 54.2 | 81.9 |
+| synced and read back | 84.5 | 84.8 | 85.2 | 47.1 | 54.2 | 81.9 |
+| the trainer has read the slice before, and asks | 0.8 | 1.1 | 2.8 | 19.4 | 29.6 | 50.0 |
+| release: the trainer has the slice | 85.2 | 85.2 | 85.3 | 82.0 | 82.0 | 82.0 |
+
+| single requests | count | typical, ms | slowest 1%, ms | slowest, ms |
+| --- | --- | --- | --- | --- |
+| dialling a peer, until it greets | 298,229 | 37.2 | 136.3 | 1,189.2 |
+| a request to a peer, of about 1 MB | 5,431,116 | 62.5 | 297.3 | 2,593.7 |
+| a trainer's read, of about 1 MB | 5,760,000 | 0.7 | 34.1 | 324.2 |
+
+| until 90% are done, the workers' machines | epoch 0 | later epochs |
+| --- | --- | --- |
+| computing: worker, % of cores | 3 | 7 |
+| computing: trainer, % of cores | 0 | 2 |
+| computing: sender, % of cores | 3 | 0 |
+| sending and disk: worker's system calls, % of cores | 2 | 8 |
+| sending and disk: sender's system calls, % of cores | 2 | 0 |
+| sending: interrupts, and other programs such as a tunnel, % of cores | 20 | 27 |
+| disk: trainer's system calls, % of cores | 0 | 7 |
+| sending and disk: the kernel's threads, % of cores | 8 | 11 |
+| waiting for a core that the host withholds, % of cores | 10 | 15 |
+| waiting for the start and the plan, % of cores | 1 | 0 |
+| waiting for samples to come, % of cores | 50 | 10 |
+| waiting for other machines, when done, % of cores | 0 | 11 |
+| (the worker's threads `event loop`, % of cores) | 3 | 4 |
+| (the worker's threads `disk`, % of cores) | 3 | 5 |
+| (the worker's threads `socket`, % of cores) | 0 | 5 |
+| (some task stalled on cpu, % of the time) | 35 | 66 |
+| (some task stalled on io, % of the time) | 0 | 2 |
+| (some task stalled on memory, % of the time) | 0 | 3 |
+| (the disk had requests, % of the time) | 5 | 24 |
+| (received, MB/s) | 71 | 106 |
+| (sent, MB/s) | 71 | 106 |
+| (read, MB/s) | 0 | 254 |
+| (written, MB/s) | 71 | 106 |
+
+| epoch | worker | done, s | last step | CPU a byte | bytes | busy, stolen, disk wait in the tail, % | why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | w62 | 85.2 | samples to come | 0.94 of the median's | 1.00 | 23, 4, 0 | waiting for senders: 4% of the last bytes left machine 21 |
+| 0 | w84 | 85.2 | samples to come | 0.44 of the median's | 5.57 | 13, 2, 0 | waiting for senders: 4% of the last bytes left machine 21 |
+| 0 | w5 | 85.2 | samples to come | 0.94 of the median's | 1.00 | 22, 4, 0 | waiting for senders: 4% of the last bytes left machine 21 |
+| 1 | w202 | 81.9 | samples to come | 1.46 of the median's | 0.62 | 36, 55, 0 | a slower machine |
+| 1 | w185 | 74.9 | samples to come | 1.21 of the median's | 0.89 | 42, 47, 0 | a slower machine |
+| 1 | w186 | 72.7 | the sync and read-back | 1.65 of the median's | 0.86 | 70, 13, 1 | a slower machine |
+| 2 | w202 | 79.3 | samples to come | 1.30 of the median's | 0.71 | 35, 55, 0 | a slower machine |
+| 2 | w192 | 69.0 | samples to come | 1.01 of the median's | 0.80 | 34, 54, 0 | a slower machine |
+| 2 | w230 | 66.2 | samples to come | 1.62 of the median's | 0.75 | 58, 30, 0 | a slower machine |
+| 3 | w202 | 81.9 | samples to come | 1.33 of the median's | 0.68 | 30, 60, 0 | a slower machine |
+| 3 | w172 | 60.6 | samples to come | 1.55 of the median's | 0.85 | 67, 20, 0 | a slower machine |
+| 3 | w230 | 60.1 | samples to come | 1.49 of the median's | 0.87 | 70, 15, 0 | a slower machine |
+
+The later epochs put 21.0, 0.17 and 0.12 GB on the link. Two shorter jobs followed:
+
+- **A machine destroyed in epoch 2,** with slices of 0.2 GB and `--evict-after 20s`. That epoch took 22.5 s and 6.6 MB on the link, against 3.7 s before it, and the next five 4.2 to 9.8 s. The checker found no breach in 383,800 samples.
+- **`ring` under a cap of 12.5 Gbit/s,** with 240 relays and slices of 0.4 GB. Epoch 0 took 103.6 s where its bytes need 61.4, and my time limit then ended the run. All but a little was sent after 68 s.
+  The relay on the slowest machine passed the rest on at 5 MB/s. I guess that the master had cut its share of the cap while it still held bursts, but did not check.
+
+## What stands in the way
+
+- **The slowest machine's own slice.** Later epochs take 3.1 times the mean machine's limit, and 90% of the machines are done at 2.1 times. The last 28 s belong to one to three machines whose hosts withhold half of their time.
+  Sparing halves what they serve, but each must still take in 6 GB, which the slowest one's bare loop would need 119 s for while it also sends. Slices follow from the seed and the members, so only replacing such a machine moves that work.
+- **The cores, for the network.** Until 90% are done, the tunnel and the kernel's threads take 38% of the cores, and the host withholds 15%. The worker takes 15%, and the trainer 9%. With a worker that cost nothing, the typical machine would gain about a fifth.
+  Machines with real network cards would tell more about our own share.
+- **Epoch 0's senders.** Their 60 machines were 83% busy or withheld in the second table, where they also generate every sample and hash it twice. The others wait for half of the time. More senders are the remedy.
+- **Sparing costs link bytes in a job's first exchange,** 1.5 to 2.9% of the corpus here, since no peer has a second copy yet.
+- **A slow relay keeps what it has taken.** Senders now avoid it, but do not send its bursts again through another.
