@@ -236,3 +236,8 @@ No rule is loosened.
 
 The reviewer found that two of the mends above changed a fault test's limit or timing. The wipe in `test_peers.py` is as it was, and so are the limits of the fault tests in `test_file_order.py`.
 Three tests there that have no fault still allow one read-ahead for a sender that a busy machine has made slow.
+
+## A deleted copy that was still open
+
+`test_copies_that_are_damaged_or_lost_at_their_holder_are_made_again` failed once in CI, and one of 64 runs side by side hung too. Both of its later epochs had ended within 150 ms, and a sender keeps a copy open for 200 ms.
+So the deleted copy was served, with the right bytes, and never missed. The test now waits until the sender has closed it. Its faults and assertions are the same. No reviewer has checked this change.

@@ -192,6 +192,11 @@ def test_copies_that_are_damaged_or_lost_at_their_holder_are_made_again(site, fo
     zeroed.write_bytes(bytes(len(sound[zeroed])))
     cut.write_bytes(b"")
     lost.unlink()
+    # A sender keeps a copy open for a moment, and two quick epochs could be served from that.
+    descriptors = f"/proc/{machines[1].nodes()['sender']}/fd"
+    listing = ["find", descriptors, "-lname", f"*/{lost.name} (deleted)"]
+    assert os.listdir(descriptors)
+    wait_until(lambda: not subprocess.run(listing, capture_output=True, check=False).stdout, "it is closed")
     for epoch in (3, 6):
         train(machines, epoch, samples)
     wait_until(lambda: all(it.exists() and it.read_bytes() == sound[it] for it in sound), "they are mended")
