@@ -21,19 +21,21 @@ import urllib.request
 from pathlib import Path
 
 from ..compare.offline import forget_clouds
-from .machines import STORE_HOST, SUBNET, machine, make_switch, running, sh
+from .machines import STORE_HOST, SUBNET, Machine, machine, make_switch, running, sh
 from .store import COUNTS
 
 HERE = Path(__file__).resolve().parent
 STORE_PORT = 9000
 STORE = f"http://{STORE_HOST}:{STORE_PORT}"
 BUCKETS = {"reshuffle": "tar", "webdataset": "tar", "litdata": "chunks", "streaming": "mds"}
+# `client` is reshuffle with no PyTorch.
+OURS = dict.fromkeys(["reshuffle", "client"], "tar")
 
 
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("--loaders", nargs="+", choices=BUCKETS, default=list(BUCKETS))
+    add("--loaders", nargs="+", choices=BUCKETS | OURS, default=list(BUCKETS))
     add("--runs", type=int, default=3)
     add("--mb", type=int, default=1000, help="the size of the corpus")
     add("--sample-bytes", type=int, default=110_000)
@@ -41,17 +43,31 @@ def parse() -> argparse.Namespace:
     add("--sigma", type=float, default=0.7, help="the spread of the tar shards' log-normal sizes")
     add("--machines", type=int, default=4)
     add("--port-mbit", type=int, default=500, help="0 for no cap")
+    add("--store-mbit", type=int, default=0, help="a cap on all that the store sends")
     add("--disk-slices", type=float, default=4.9, help="each machine's disk, for everything")
     add("--epochs", type=int, default=1)
     add("--train-s", type=float, default=0, help="how long an epoch's training takes")
     add("--manifest", action="store_true", help="index the corpus before the clock starts")
     add("--early-start", action="store_true")
+    add("--watch", action="store_true", help="time how long the indexing's progress stands still")
     add("--flags", default="", help="more for `reshuffle run`, as in --flags='--senders 4'")
     add("--rivals-python", default=sys.executable, help="one that has the other loaders")
     add("--timeout-s", type=float, default=600)
     add("--json", action="store_true", help="print each run as a line of JSON")
     add("--scratch", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
+
+
+def bucket_of(loader: str) -> str:
+    return (BUCKETS | OURS)[loader]
+
+
+def indexed_bytes(head: Machine) -> int | None:
+    """What `status` shows, while files are hashed."""
+    command = [*head.inside, "reshuffle", "status", str(head.disk / "job"), "--json"]
+    status = subprocess.run(command, capture_output=True, check=False).stdout or "{}"
+    indexing = json.loads(status).get("indexing", {})
+    return indexing["bytes"] if indexing.get("stage") == "hashing" else None
 
 
 class Bench:
@@ -74,10 +90,10 @@ class Bench:
 
     def prepare(self) -> None:
         args = self.args
-        for kind in {BUCKETS[loader] for loader in args.loaders}:
+        for kind in {bucket_of(loader) for loader in args.loaders}:
             shape = [self.samples, args.shards, args.sigma, args.sample_bytes]
             self.call(args.rivals_python, HERE / "corpus.py", kind, self.root / "store" / kind, *shape)
-        if "reshuffle" in args.loaders:
+        if OURS.keys() & args.loaders:
             self.call("reshuffle", "credentials", self.root / "keys")
             if args.manifest:
                 self.call(
@@ -91,7 +107,7 @@ class Bench:
         args = self.args
         job = {
             "loader": loader,
-            "bucket": BUCKETS[loader],
+            "bucket": bucket_of(loader),
             "shards": args.shards,
             "epochs": args.epochs,
             "early_start": args.early_start,
@@ -100,7 +116,7 @@ class Bench:
             "result": str(self.root / f"{rank}.json"),
         }
         trainer = [HERE / "trainer.py", json.dumps(job)]
-        if loader != "reshuffle":
+        if loader not in OURS:
             return [args.rivals_python, *trainer]
         place = ["--machines", args.machines, "--machine-rank", rank, "--head", f"{SUBNET}.1"]
         own = ["--corpus", "s3://tar", "--dir", disk / "job", "--credentials", self.root / "keys"]
@@ -119,12 +135,15 @@ class Bench:
 
     def run(self, loader: str) -> dict[str, object]:
         args, ranks = self.args, range(self.args.machines)
-        corpus_bytes = sum(path.stat().st_size for path in (self.root / "store" / BUCKETS[loader]).iterdir())
+        corpus_bytes = sum(
+            path.stat().st_size for path in (self.root / "store" / bucket_of(loader)).iterdir()
+        )
         disk_bytes = int(args.disk_slices * corpus_bytes / args.machines)
         with contextlib.ExitStack() as stack:
             enter, processes = stack.enter_context, []
             machines = [
-                enter(machine(it, self.root / f"disk{it}", disk_bytes, args.port_mbit)) for it in ranks
+                enter(machine(it, args.machines, self.root / f"disk{it}", disk_bytes, args.port_mbit))
+                for it in ranks
             ]
             self.counts()
             began = time.time()
@@ -140,10 +159,13 @@ class Bench:
                 log = enter((self.root / f"{rank}.log").open("w"))
                 command = [*it.inside, *self.command(loader, rank, it.disk)]
                 processes.append(enter(running(command, env=env, stdout=log, stderr=log)))
+            shown_at: dict[int | None, list[float]] = {}
             while None in (codes := [process.poll() for process in processes]) or any(codes):
                 if any(codes) or time.time() > began + args.timeout_s:
                     logs = [(self.root / f"{rank}.log").read_text()[-2000:] for rank in ranks]
                     sys.exit("\n".join([*logs, f"{loader} did not finish; its exit codes are {codes}"]))
+                if args.watch and loader in OURS:
+                    shown_at.setdefault(indexed_bytes(machines[0]), []).append(time.time())
                 time.sleep(0.2)
         store, trainers = self.counts(), [json.loads((self.root / f"{it}.json").read_text()) for it in ranks]
         ends = [max(each) - began for each in zip(*(it["ends"] for it in trainers), strict=True)]
@@ -161,6 +183,7 @@ class Bench:
             "epoch_0_s": ends[0],
             "idle_s": ends[0] - args.train_s,
             "last_epoch_s": ends[-1],
+            "still_s": max((at[-1] - at[0] for it, at in shown_at.items() if it is not None), default=0),
             "passes": store["bytes"] / corpus_bytes,
             "requests_per_mb": store["requests"] / corpus_bytes * 1e6,
         }
@@ -191,7 +214,7 @@ def main() -> None:
                 )
             )
     sh(f"mount -t tmpfs -o mode=755 none {args.scratch}")
-    make_switch()
+    make_switch(args.store_mbit)
     bench, runs = Bench(args), []
     store = [sys.executable, HERE / "store.py", args.scratch / "store", STORE_HOST, STORE_PORT]
     with running(store, stdout=subprocess.PIPE) as process:

@@ -44,7 +44,28 @@ def open_loader(job: dict[str, Any]) -> tuple[Any, Iterable[list[Any]]]:
     )
 
 
+def read_plainly(job: dict[str, Any]) -> None:
+    """Needs no PyTorch, so one host can run it for a hundred machines."""
+    import reshuffle
+
+    met, first_batch, ends, samples = time.time(), None, [], []
+    with reshuffle.connect() as worker:
+        for epoch in range(job["epochs"]):
+            part = worker.epoch(epoch)
+            first_batch = first_batch or time.time()
+            samples.append(sum(1 for _ in part))
+            ends.append(time.time())
+    report(job, imported=met, met=met, first_batch=first_batch, ends=ends, samples=samples)
+
+
+def report(job: dict[str, Any], **figures: object) -> None:
+    with open(job["result"], "w") as result:
+        json.dump({"started": STARTED, **figures}, result)
+
+
 def main(job: dict[str, Any]) -> None:
+    if job["loader"] == "client":
+        return read_plainly(job)
     import torch.distributed
 
     imported = time.time()
@@ -61,17 +82,8 @@ def main(job: dict[str, Any]) -> None:
             samples[-1] += len(batch)
             time.sleep(len(batch) * job["train_s_a_sample"])
         ends.append(time.time())
-    times = {
-        "started": STARTED,
-        "imported": imported,
-        "met": met,
-        "first_batch": first_batch,
-        "ends": ends,
-        "samples": samples,
-    }
-    with open(job["result"], "w") as result:
-        json.dump(times, result)
-    torch.distributed.barrier()
+    report(job, imported=imported, met=met, first_batch=first_batch, ends=ends, samples=samples)
+    return torch.distributed.barrier()
 
 
 if __name__ == "__main__":
