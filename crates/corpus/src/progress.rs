@@ -92,6 +92,11 @@ impl<'a> ProgressMeter<'a> {
         }
     }
 
+    /// Turns so many bytes that this thread has added into another number.
+    pub fn correct(&self, added_bytes: u64, bytes: u64) {
+        self.add(0, bytes.wrapping_sub(added_bytes));
+    }
+
     /// Takes the lock on this file, and reports if that means waiting. It is held until dropped.
     pub fn lock(&self, path: &Path) -> io::Result<Lock> {
         Lock::exclusive(path, || self.begin(IndexStage::Waiting, 0, 0))

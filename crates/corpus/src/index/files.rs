@@ -204,13 +204,21 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         let mut indexed = Vec::new();
         if let Some((sharing, deal)) = &shares {
             let on_part = &|part: &IndexedFile| {
-                meter.add(1, part.file.stamp.bytes);
+                meter.add(1, 0);
                 check(part)
             };
             let (context, checkpoint) =
                 (&|file: &File| Context { conversions, ..context(file) }, &checkpoint);
-            let gathering =
-                Gathering { sharing, deal, source, room_for_mirrors: room, context, checkpoint, on_part };
+            let gathering = Gathering {
+                sharing,
+                deal,
+                source,
+                room_for_mirrors: room,
+                context,
+                checkpoint,
+                meter,
+                on_part,
+            };
             (indexed, files) = gathering.run(files)?;
         }
         for (threads, files) in passes(source, files, selection) {

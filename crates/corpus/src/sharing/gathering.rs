@@ -1,6 +1,7 @@
 //! Asks each file's holder for its part of the manifest.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     io,
     sync::{Arc, OnceLock},
@@ -21,6 +22,7 @@ use crate::{
     formats::Context,
     hashing::{Checkpoint, IndexedFile, SMALL_FILE_BYTES, passes},
     parallel::on_threads,
+    progress::ProgressMeter,
     source::{File, Source},
 };
 
@@ -38,6 +40,8 @@ pub struct Gathering<'a> {
     pub room_for_mirrors: Option<u64>,
     pub context: &'a (dyn Fn(&File) -> Context<'a> + Sync),
     pub checkpoint: &'a Checkpoint,
+    /// Counts bytes as the holders read them. A holder reads dozens of files at once, so its parts all come late.
+    pub meter: &'a ProgressMeter<'a>,
     /// Is called with each part as it comes.
     pub on_part: &'a (dyn Fn(&IndexedFile) -> Result<(), CorpusError> + Sync),
 }
@@ -126,9 +130,12 @@ impl Gathering<'_> {
     ) -> Result<Vec<Outcome>, CorpusError> {
         let (method, tasks) = self.tasks_for(files);
         let room_for_mirrors = self.room_for_mirrors.map(|bytes| bytes / self.sharing.senders.len() as u64);
+        let (all_bytes, counted) = (files.iter().map(|file| file.stamp.bytes).sum(), Cell::new(0));
+        let count = |bytes: u64| self.meter.correct(counted.replace(bytes), bytes);
+        let on_read = &|bytes: u64| count(bytes.min(all_bytes).max(counted.get()));
         let parts: Option<Result<Parts, _>> = match &self.sharing.own {
             Some((own, server)) if *own == holder => {
-                let (bench, parts) = server.parts.make_all(&method, room_for_mirrors, tasks)?;
+                let (bench, parts) = server.parts.make_here(&method, room_for_mirrors, &tasks, on_read)?;
                 let copy = |part: IndexedFile| {
                     self.checkpoint.record(|on_sample| {
                         let mut ranges = part.parts.iter();
@@ -144,13 +151,15 @@ impl Gathering<'_> {
                 let request = Request::Index { method: method.into(), room_for_mirrors, tasks };
                 peer.call(|link| {
                     link.send(&request)?;
-                    files.iter().map(|file| self.receive_part(link, file)).collect()
+                    files.iter().map(|file| self.receive_part(link, file, on_read)).collect()
                 })
             }
         };
-        let parts: Parts = match parts {
-            Some(parts) => parts?,
-            None => return Ok(files.iter().map(|file| Outcome::HolderLost(holder, file.clone())).collect()),
+        let parts = parts.transpose()?;
+        // A file that has not come is counted anew when it is read again.
+        count(parts.iter().flatten().flatten().map(|part| part.file.stamp.bytes).sum());
+        let Some(parts) = parts else {
+            return Ok(files.iter().map(|file| Outcome::HolderLost(holder, file.clone())).collect());
         };
         let outcome = |(part, file): (Option<IndexedFile>, &File)| match part {
             Some(part) => (self.on_part)(&part).map(|()| Outcome::Indexed(part.into())),
@@ -177,11 +186,12 @@ impl Gathering<'_> {
         &self,
         link: &mut Link,
         file: &File,
+        on_read: &dyn Fn(u64),
     ) -> io::Result<Result<Option<IndexedFile>, CorpusError>> {
         let mut samples = self.checkpoint.begin();
         loop {
             match link.receive()? {
-                Progress::Working => {}
+                Progress::Working { read_bytes } => on_read(read_bytes),
                 Progress::Stuck => {
                     let line = format!(
                         "it has read nothing of the corpus for {} s, cannot keep its share, or has withdrawn",

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Raise it when a message changes.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// How long a sender may keep a caller waiting for its next bytes.
 pub const SILENT_AFTER: Duration = Duration::from_secs(10);

@@ -5,10 +5,11 @@
 
 use std::{
     io,
+    panic::resume_unwind,
     path::{Path, PathBuf},
     sync::{
         Arc, Condvar, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
         mpsc::{self, RecvTimeoutError},
     },
     thread,
@@ -24,7 +25,7 @@ use super::{
     task::{Method, Progress, Task},
 };
 use crate::{
-    CorpusError, Location, default_manifest_path,
+    CorpusError, IndexProgress, Location, default_manifest_path,
     file_kind::FileKind,
     formats::{Context, Input},
     hashing::{Checkpoint, IndexedFile},
@@ -58,8 +59,16 @@ pub struct Bench {
     source: Box<dyn Source>,
     staging: StagingFolder,
     pub log: Checkpoint,
-    /// By a hash of the task. One is locked while it is made.
-    made: Mutex<FxHashMap<u128, Arc<Mutex<Option<IndexedFile>>>>>,
+    /// By a hash of the task.
+    made: Mutex<FxHashMap<u128, Arc<Slot>>>,
+}
+
+#[derive(Default)]
+struct Slot {
+    /// It is locked while it is made.
+    part: Mutex<Option<IndexedFile>>,
+    /// How much of the file has been read for it, at whoever's request.
+    read_bytes: AtomicU64,
 }
 
 /// Each with its samples in the bench's log. `None` for one that is declined.
@@ -95,7 +104,7 @@ impl PartMaker {
         link: &mut Link,
         method: &Method,
         room: Option<u64>,
-        tasks: Vec<Task>,
+        tasks: &[Task],
     ) -> io::Result<()> {
         let (count, (finish, finished)) = (tasks.len(), mpsc::channel());
         let made = thread::scope(|scope| {
@@ -113,7 +122,9 @@ impl PartMaker {
                     _ if is_unable => {
                         return link.send(&Progress::Stuck).and(Err(io::ErrorKind::TimedOut.into()));
                     }
-                    Err(RecvTimeoutError::Timeout) => link.send(&Progress::Working)?,
+                    Err(RecvTimeoutError::Timeout) => {
+                        link.send(&Progress::Working { read_bytes: self.read_bytes(method, tasks) })?
+                    }
                     made => return io::Result::Ok(made.ok().and_then(Result::ok)),
                 }
             }
@@ -134,17 +145,49 @@ impl PartMaker {
         Ok(())
     }
 
-    pub fn make_all(
+    /// Makes parts for this process itself. `on_read` hears what [`Progress::Working`] would say.
+    pub fn make_here(
         &self,
         method: &Method,
         room: Option<u64>,
-        tasks: Vec<Task>,
+        tasks: &[Task],
+        on_read: &dyn Fn(u64),
+    ) -> Result<(Arc<Bench>, Parts), CorpusError> {
+        let (is_making, finished) = mpsc::channel::<()>();
+        thread::scope(|scope| {
+            let making = scope.spawn(move || {
+                let _until_it_ends = is_making;
+                self.make_all(method, room, tasks)
+            });
+            while finished.recv_timeout(HEARTBEAT_EVERY) == Err(RecvTimeoutError::Timeout) {
+                on_read(self.read_bytes(method, tasks));
+            }
+            making.join().unwrap_or_else(|panic| resume_unwind(panic))
+        })
+    }
+
+    /// It does not wait for a bench that is being set up, since the asker would take the silence for a loss.
+    fn read_bytes(&self, method: &Method, tasks: &[Task]) -> u64 {
+        let bench = self.benches.try_lock().ok().and_then(|benches| benches.get(&hash_of(method)).cloned());
+        let of_task = |task: &Task| {
+            let key = hash_of(task);
+            let bytes = bench.as_ref()?.made.lock().unwrap().get(&key)?.read_bytes.load(Relaxed);
+            Some(bytes.min(task.file.stamp.bytes))
+        };
+        tasks.iter().filter_map(of_task).sum()
+    }
+
+    fn make_all(
+        &self,
+        method: &Method,
+        room: Option<u64>,
+        tasks: &[Task],
     ) -> Result<(Arc<Bench>, Parts), CorpusError> {
         let bench = self.bench_for(method)?;
         let threads = bench.source.remote().map_or(1, |_| SMALL_OBJECTS_AT_ONCE);
-        let make = |(number, task)| self.make(&bench, method, room, &task).map(|part| (number, part));
+        let make = |(number, task)| self.make(&bench, method, room, task).map(|part| (number, part));
         let mut parts =
-            self.activity.during(|| on_threads(threads, tasks.into_iter().enumerate().collect(), make))?;
+            self.activity.during(|| on_threads(threads, tasks.iter().enumerate().collect(), make))?;
         parts.sort_by_key(|(number, _)| *number);
         Ok((bench, parts.into_iter().map(|(_, part)| part).collect()))
     }
@@ -182,7 +225,8 @@ impl PartMaker {
         task: &Task,
     ) -> Result<Option<IndexedFile>, CorpusError> {
         let slot = bench.made.lock().unwrap().entry(hash_of(task)).or_default().clone();
-        let (mut slot, Task { file, .. }, source) = (slot.lock().unwrap(), task, &*bench.source);
+        let Slot { part, read_bytes } = &*slot;
+        let (mut slot, Task { file, .. }, source) = (part.lock().unwrap(), task, &*bench.source);
         // A store checks the version at each read. A machine's own copy of a folder has other times than the asker's.
         let is_the_askers = || match source.remote() {
             Some(_) => Ok(true),
@@ -204,7 +248,10 @@ impl PartMaker {
             is_indexed: false,
             max_bad_rows: task.max_bad_rows,
         };
-        let note_progress = |_| self.activity.note_progress();
+        let note_progress = |progress: IndexProgress| {
+            read_bytes.store(progress.bytes, Relaxed);
+            self.activity.note_progress();
+        };
         let meter = ProgressMeter::new(&note_progress);
         let (input, lock) =
             (Input::new(source, file, &meter), || bench.staging.lock_shared(source.location()));

@@ -125,7 +125,7 @@ impl Holder {
         loop {
             match (link.receive()?, &shelf) {
                 (Request::Index { method, room_for_mirrors, tasks }, None) if is_taken => {
-                    self.parts.answer(&mut link, &method, room_for_mirrors, tasks)?
+                    self.parts.answer(&mut link, &method, room_for_mirrors, &tasks)?
                 }
                 (Request::Read(pieces), Some(shelf)) if is_taken => {
                     shelf.answer(&mut link, &pieces, Demand::Most)?

@@ -34,7 +34,10 @@ pub struct Task {
 /// The answer to one task is any number of the first three, and then one of the others.
 #[derive(Serialize, Deserialize)]
 pub enum Progress {
-    Working,
+    /// So many bytes of all the tasks' files have been read.
+    Working {
+        read_bytes: u64,
+    },
     /// So many bytes follow, which are a part of the holder's log. Neither end need decode them.
     Logged {
         bytes: usize,
