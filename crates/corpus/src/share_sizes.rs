@@ -87,7 +87,9 @@ impl ShareSizes {
             false if has_mirrors => mirror_of(file),
             false => ShareSize::default(),
         };
-        let deal = |senders| Deal::new(files.iter(), selection.format, senders);
+        let is_a_shard = |file: &&File| FileKind::of(&file.path, selection.format) != FileKind::Whole;
+        let shards = Vec::from_iter(files.iter().filter(is_a_shard));
+        let deal = |senders| Deal::new(shards.iter().copied(), selection.format, senders);
         self.add(files.iter().map(|it| (it, size(it))), deal);
         Ok(files.iter().map(sample_bytes).fold(0, u64::saturating_add))
     }

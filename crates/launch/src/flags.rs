@@ -70,8 +70,8 @@ pub struct LaunchFlags {
     pub place: PlaceFlags,
     #[command(flatten, next_help_heading = "Nodes")]
     pub worker: WorkerFlags,
-    /// How many of the machines run a sender. With 0, start senders elsewhere. `auto` is up to 16 of those that can read
-    /// the corpus's store, and 1 for a folder or with --rate
+    /// How many of the machines run a sender. With 0, start senders elsewhere. `auto` is up to 64 of those that can read
+    /// the corpus's store, or 16 under relay and multicast. It is 1 for a folder or with --rate
     #[arg(long, value_name = "N|auto", default_value = "auto")]
     pub senders: SenderCount,
     /// How many run a relay, if the transport needs any. With 0, start relays elsewhere [default: as many as run both a master and a sender, or 1]

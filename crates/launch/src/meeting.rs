@@ -33,7 +33,10 @@ use super::{
 pub const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 const PROBE_WITHIN: Duration = Duration::from_secs(1);
 const STORE_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
-/// Under `--senders auto`. Every worker dials every sender, and each sender sorts and keeps the whole manifest.
+/// The limit of `--senders auto` under `peers`, where the first epoch goes as fast as the senders' ports together. Each sender
+/// sorts and keeps the whole manifest, and has threads for its links to all others. See journal/more-automatic-senders.md.
+const MOST_SENDERS_TO_PEERS: usize = 64;
+/// The limit under the coded transports, whose one link is full long before.
 const MOST_SENDERS: usize = 16;
 
 pub struct Meeting {
@@ -232,8 +235,8 @@ impl Launch {
         let is_automatic =
             args.senders == SenderCount::Auto && args.location().is_in_stores() && args.job.rate.is_none();
         let senders = usize::from(args.senders.needed());
-        let automatic_senders =
-            if is_automatic { MOST_SENDERS.min(self.place.machines.max) - senders } else { 0 };
+        let most = if args.job.transport == Transport::Peers { MOST_SENDERS_TO_PEERS } else { MOST_SENDERS };
+        let automatic_senders = if is_automatic { most.min(self.place.machines.max) - senders } else { 0 };
         Settings {
             machines: self.place.machines,
             masters: args.masters.into(),

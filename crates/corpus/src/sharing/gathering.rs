@@ -27,6 +27,10 @@ use crate::{
 };
 
 const MOST_LINKS_TO_A_SENDER: usize = 32;
+/// The limit over all senders, since each link takes a thread here and three there.
+const MOST_LINKS: usize = 512;
+/// A holder has so many files under way however many senders there are, so that its port never waits for one request.
+const LEAST_LINKS_TO_A_SENDER: usize = 8;
 const SMALL_FILES_A_REQUEST: usize = 64;
 /// A holder that was lost so often is not asked again, even if it is back.
 const MOST_LOSSES: u32 = 3;
@@ -106,6 +110,8 @@ impl Gathering<'_> {
         has_failed: &OnceLock<()>,
     ) -> Result<Vec<Outcome>, CorpusError> {
         let (selection, mut outcomes) = ((self.context)(&files[0]).selection, Vec::new());
+        let links =
+            (MOST_LINKS / self.sharing.senders.len()).clamp(LEAST_LINKS_TO_A_SENDER, MOST_LINKS_TO_A_SENDER);
         for (threads, files) in passes(self.source, files, selection) {
             let are_small = |a: &File, b: &File| a.stamp.bytes.max(b.stamp.bytes) <= SMALL_FILE_BYTES;
             let batches = files.chunk_by(are_small).flat_map(|run| run.chunks(SMALL_FILES_A_REQUEST));
@@ -113,11 +119,7 @@ impl Gathering<'_> {
                 None => self.gather_batch(holder, peer, batch).inspect_err(|_| _ = has_failed.set(())),
                 Some(()) => Ok(Vec::new()),
             };
-            outcomes.extend(
-                on_threads(threads.min(MOST_LINKS_TO_A_SENDER), batches.collect(), gather)?
-                    .into_iter()
-                    .flatten(),
-            );
+            outcomes.extend(on_threads(threads.min(links), batches.collect(), gather)?.into_iter().flatten());
         }
         Ok(outcomes)
     }

@@ -22,10 +22,12 @@ const STANDS_STILL_FOR: Duration = Duration::from_secs(60);
 const PACE_SHOWS_AFTER: Duration = Duration::from_secs(10);
 /// A sender is never dropped for being fewer times slower than the first. Equal machines differ too.
 const LEAST_SLOWNESS: usize = 4;
+/// One that is so many times slower is dropped however small its share, since all others would wait for it.
+const MOST_SLOWNESS: usize = 16;
 
-/// Whether a sender needs longer for one share in so many than the `first` would for all of them.
+/// Whether a sender needs longer for one share in so many than the `first` would for all of them, within those limits.
 fn is_too_slow(pace: StorePace, first: StorePace, shares: usize) -> bool {
-    let slowness = shares.max(LEAST_SLOWNESS) as f64;
+    let slowness = shares.clamp(LEAST_SLOWNESS, MOST_SLOWNESS) as f64;
     pace.is_reading
         && pace.busy >= PACE_SHOWS_AFTER
         && slowness * pace.bytes as f64 * first.busy.as_secs_f64()

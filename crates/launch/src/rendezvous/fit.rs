@@ -23,6 +23,16 @@ struct Lack {
 }
 
 impl Lack {
+    /// What is left of one machine's need, once it has so many bytes of room.
+    fn beyond(self, room: u64) -> Self {
+        Self {
+            staged: self.staged.saturating_sub(room),
+            staged_after_losses: self.staged_after_losses.saturating_sub(room),
+            mirrors: self.mirrors.saturating_sub(room.saturating_sub(self.staged)),
+            mirrors_after_losses: self.mirrors_after_losses.saturating_sub(room),
+        }
+    }
+
     fn beside(self, other: Self) -> Self {
         Self {
             staged: self.staged.max(other.staged),
@@ -43,33 +53,44 @@ pub struct Fit<'a> {
 impl Fit<'_> {
     /// The places among the `candidates` of those that become senders 1, 2 and so on. Earlier ones are preferred.
     pub fn choose(&self, candidates: &[&Room], most_senders: usize) -> Vec<usize> {
+        let rooms = Vec::from_iter(candidates.iter().map(|it| self.bytes_in(it)));
         let choice_of = |senders: usize| {
-            let (mut lack, mut chosen) = (self.lack_of(0, senders, self.first)?, Vec::new());
+            let mut lack = self.need_of(0, senders)?.beyond(self.bytes_in(self.first));
+            let (mut left, mut chosen) = (Vec::from_iter(0..rooms.len()), Vec::new());
             for number in 1..senders {
-                let left = (0..candidates.len()).filter(|at| !chosen.contains(at));
-                let (own, at) =
-                    left.filter_map(|at| Some((self.lack_of(number, senders, candidates[at])?, at))).min()?;
+                let need = self.need_of(number, senders)?;
+                let (own, place) = left.iter().map(|&at| need.beyond(rooms[at])).zip(0..).min()?;
                 lack = lack.beside(own);
-                chosen.push(at);
+                chosen.push(left.remove(place));
             }
             Some((lack, chosen))
         };
-        let best =
-            (1..=most_senders).filter_map(choice_of).min_by_key(|(lack, it)| (*lack, Reverse(it.len())));
+        // The head chooses many times a second, and with ample room it need try only one count.
+        let mut best: Option<(Lack, Vec<usize>)> = None;
+        for (lack, chosen) in (1..=most_senders.min(rooms.len() + 1)).rev().filter_map(choice_of) {
+            if lack == Lack::default() {
+                return chosen;
+            }
+            best = best.filter(|(least, _)| *least <= lack).or(Some((lack, chosen)));
+        }
         best.map(|(_, chosen)| chosen).unwrap_or_default()
     }
 
     /// Whether the first sender alone has room for the staged copies, and some of these `others` have none for theirs.
     pub fn is_better_alone(&self, others: &[&Room]) -> bool {
         let stages = |number, senders, room| {
-            self.lack_of(number, senders, room).is_none_or(|it| it.staged_after_losses == 0)
+            self.need_of(number, senders).is_none_or(|it| it.staged_after_losses <= self.bytes_in(room))
         };
         stages(0, 1, self.first)
             && !(1..).zip(others).all(|(number, it)| stages(number, others.len() + 1, it))
     }
 
-    /// `None` if the survey has no such share.
-    fn lack_of(&self, number: usize, senders: usize, room: &Room) -> Option<Lack> {
+    fn bytes_in(&self, room: &Room) -> u64 {
+        room.beyond_the_worker(&self.survey.job)
+    }
+
+    /// What a machine with no room would lack. `None` if the survey has no such share.
+    fn need_of(&self, number: usize, senders: usize) -> Option<Lack> {
         let shares = self.survey.shares.0.get(senders - 1)?;
         let ShareSize { staged_bytes, mirror_bytes } = *shares.get(number)?;
         // All files of a lost sender may fall to one other. The first is not counted as lost, since the launch needs it.
@@ -80,13 +101,11 @@ impl Fit<'_> {
             others.truncate(self.machines.saturating_sub(self.survey.fewest_machines));
             others.into_iter().fold(bytes_of(&shares[number]), u64::saturating_add)
         };
-        let room = room.beyond_the_worker(&self.survey.job);
         Some(Lack {
-            staged: staged_bytes.saturating_sub(room),
-            staged_after_losses: after_losses(|it| it.staged_bytes).saturating_sub(room),
-            mirrors_after_losses: after_losses(|it| it.staged_bytes.saturating_add(it.mirror_bytes))
-                .saturating_sub(room),
-            mirrors: mirror_bytes.saturating_sub(room.saturating_sub(staged_bytes)),
+            staged: staged_bytes,
+            staged_after_losses: after_losses(|it| it.staged_bytes),
+            mirrors: mirror_bytes,
+            mirrors_after_losses: after_losses(|it| it.staged_bytes.saturating_add(it.mirror_bytes)),
         })
     }
 }
@@ -98,7 +117,7 @@ pub mod tests {
     use super::*;
     use crate::room::JobSize;
 
-    /// Even shares of a corpus, for up to four senders.
+    /// Even shares of a corpus, for up to 64 senders.
     pub fn survey(staged_bytes: u64, mirror_bytes: u64, fewest_machines: usize) -> Survey {
         let shares = |count: u64| {
             vec![
@@ -106,7 +125,11 @@ pub mod tests {
                 count as usize
             ]
         };
-        Survey { shares: ShareSizes((1..=4).map(shares).collect()), job: JobSize::default(), fewest_machines }
+        Survey {
+            shares: ShareSizes((1..=64).map(shares).collect()),
+            job: JobSize::default(),
+            fewest_machines,
+        }
     }
 
     fn chosen(survey: &Survey, bytes: [u64; 4]) -> Vec<usize> {
@@ -132,6 +155,17 @@ pub mod tests {
                 assert_eq!(chosen(&survey, [room; 4]), [0, 1, 2], "with {room}");
             }
         }
+    }
+
+    #[test]
+    fn a_large_launch_takes_the_machines_that_have_room_up_to_the_limit() {
+        let chosen = |roomy_every: usize| {
+            let room = |at| Room { bytes: if at % roomy_every == 0 { 6400 } else { 10 }, worker: None };
+            let (rooms, survey) = (Vec::from_iter((0..240).map(room)), survey(0, 6400, 240));
+            Fit { survey: &survey, machines: 240, first: &rooms[0] }.choose(&Vec::from_iter(&rooms[1..]), 64)
+        };
+        assert_eq!(chosen(2), Vec::from_iter((1..).step_by(2).take(63)));
+        assert_eq!(chosen(10), Vec::from_iter((9..239).step_by(10)));
     }
 
     #[test]
