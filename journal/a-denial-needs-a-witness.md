@@ -1,7 +1,7 @@
 # A denied change file counts as missing only with a witness
 
 **The problem.** S3 answers 403 for a missing object to keys that may not list. Keys that may read only the manifest get the same 403 for a change file that exists. So a launch with such keys took the job for one with no changes, and trained on dropped samples.
-[The first fix](bug-unread-change-files-counted-as-none.md) put a mark into manifests that `run` or `up` wrote. The mark said that `MANIFEST.made-0` lay beside it, and a denial of that file then stopped the launch. Any other manifest stayed open to the bug: one from `reshuffle index`, from an earlier release, or a copy. `test_keys_that_may_read_only_the_manifest_miss_no_change` showed that.
+[The first fix](bugs/changes/unread-change-files-counted-as-none.md) put a mark into manifests that `run` or `up` wrote. The mark said that `MANIFEST.made-0` lay beside it, and a denial of that file then stopped the launch. Any other manifest stayed open to the bug: one from `reshuffle index`, from an earlier release, or a copy. `test_keys_that_may_read_only_the_manifest_miss_no_change` showed that.
 
 **The wrong guess** was that both kinds of keys must be served without anybody's help. Under that demand the difference has to be inside the manifest, and old manifests cannot have it.
 

@@ -31,7 +31,7 @@ io_uring would do the same, but container runtimes refuse it. Where `io_setup` i
 | 2 MiB | 0.19 to 0.42, on several cores | 0.15 to 0.21 | 0.09 to 0.11 | 0.005 |
 
 Where the VM's host had yet to supply the memory, reserving took 1.5 with either. I expected a quarter more speed from this, and got 6 to 14% less CPU. It replaces the threads that wrote through a mapping, which had gained nothing.
-A step counts as the worker's memory while it is mapped: eight of 128 MiB took it to 850 MB. So there are two of 4 MiB, which adds 8 MiB to [its bound](bug-blocks-outside-the-backlog.md) on tmpfs.
+A step counts as the worker's memory while it is mapped: eight of 128 MiB took it to 850 MB. So there are two of 4 MiB, which adds 8 MiB to [its bound](bugs/workers/blocks-outside-the-backlog.md) on tmpfs.
 Each call also waits for the other cores, which halved a first epoch's speed on an overloaded machine. So the worker goes on with small pages once it falls behind 1.5 GB/s.
 
 **Opening a TLS record took three times as long as sealing it** in a profile, and writes to a buffer that another core has just read. Three cures saved 5% of the CPU at most, and were left out.

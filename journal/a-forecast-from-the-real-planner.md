@@ -73,7 +73,7 @@ information. Gains, with `--spare 0` and `bench --epochs 13`:
 | 8 workers, 96 x 6 MB | 1.66 | 1.30 | 1.34 | 1.32 | 1.66 |
 | 32 workers, 384 x 5 MB | 1.70 | 1.45 | | 1.50 | 1.70 |
 
-Neither was kept; [a later fix](bug-a-forecast-for-large-samples.md) was. Keeping groups apart would put all large samples on one thread, and cannot work with two senders. A little spare is the
+Neither was kept; [a later fix](bugs/forecasts/a-forecast-for-large-samples.md) was. Keeping groups apart would put all large samples on one thread, and cannot work with two senders. A little spare is the
 cure: with 0.5, 1 and 2 the forecast for the first row is within 1%.
 
 Two things that it showed. A disk smaller than the layout is much worse than a leaner layout: the scaled job on disks of two

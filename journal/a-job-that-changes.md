@@ -34,7 +34,7 @@ Ranks may then hold different editions of one release: one has restarted, or a d
 So **ranks divide by the release's table, and only then pass over the dropped.** Under `"uneven"` they divide as if nothing had ever been dropped, which also lets a count of samples be carried across a drop. That state used to be refused.
 
 - `corpus drop` exits once the ballot has passed, which a worker hears a moment later. A worker that has voted for a drop therefore hands out no slice until it knows the outcome.
-- A worker that is cut off from the master while the ballot passes cannot know of it, [so it asks](bug-a-cut-off-worker-served-dropped-samples.md).
+- A worker that is cut off from the master while the ballot passes cannot know of it, [so it asks](bugs/security/a-cut-off-worker-served-dropped-samples.md).
 - A launch still releases the epoch again. It is the operator's word that all trainers are new, and it gets the bytes off the disks in a job of one long epoch.
 
 ### A sample that cannot be read

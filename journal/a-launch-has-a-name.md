@@ -1,8 +1,8 @@
 # A launch has a name, and one rule for the launch before it
 
 **The problem.** `run` guessed three things: which folder was the job's, whether a line was a trial or the job itself, and whether the last launch could still go on.
-A trial shares its job's id, so each guess had a counterexample, and each patch bred the next ([one](bug-an-earlier-launch-went-on.md), [two](bug-a-leftover-held-a-launch-up.md),
-[three](bug-a-successor-revived-an-earlier-launch.md), [four](bug-machines-without-a-vote-ruled-a-launch-out.md)). Votes went by name, so the launcher kept its own history of who had taken whose place.
+A trial shares its job's id, so each guess had a counterexample, and each patch bred the next ([one](bugs/launches/an-earlier-launch-went-on.md), [two](bugs/launches/a-leftover-held-a-launch-up.md),
+[three](bugs/launches/a-successor-revived-an-earlier-launch.md), [four](bugs/launches/machines-without-a-vote-ruled-a-launch-out.md)). Votes went by name, so the launcher kept its own history of who had taken whose place.
 
 ## The folder
 

@@ -69,4 +69,4 @@ The simulation has the masters and the workers, and not `run` itself. `tests/tes
 
 ## What it costs
 
-Without etcd, the masters do not stop an old launch that has a majority; [`run` does where it can](bug-an-earlier-launch-went-on.md). With etcd it ends as soon as the new one has taken effect, which [may need `--replace`](bug-a-trial-stopped-a-job-through-etcd.md).
+Without etcd, the masters do not stop an old launch that has a majority; [`run` does where it can](bugs/launches/an-earlier-launch-went-on.md). With etcd it ends as soon as the new one has taken effect, which [may need `--replace`](bugs/launches/a-trial-stopped-a-job-through-etcd.md).

@@ -28,7 +28,7 @@ A checkpoint is refused only if the field matters. A text whose counts are all 0
 A dataset passes bare texts to its worker, since its state names the job and the epoch in fields of its own. Those texts are stored and compared, so they stay as they were.
 
 **A wrapper's count is checked before the sampler moves.** The check used to run at the first batch, and a count that left the new ranks nothing had none. It now runs in `StatefulDataLoader._get_iterator`.
-We had [turned such a patch down](bug-a-wrappers-count-on-other-ranks.md), as it touches a private method for loaders of any data. It now does nothing unless the loader holds one of our datasets, and no public hook comes early enough.
+We had [turned such a patch down](bugs/trainers/a-wrappers-count-on-other-ranks.md), as it touches a private method for loaders of any data. It now does nothing unless the loader holds one of our datasets, and no public hook comes early enough.
 It also makes the note there. Otherwise a mixture that saves before its first sample of ours would have no note, and need the switch.
 
 **Cost.** Texts that 0.4.0 made from bare names need the switch once. So can one rare state of 0.3.0 or 0.4.0, which equals that of 0.2.0: ranks had gathered equal marks before an epoch's last batches, and saved in the next epoch with no commit or `gather()` since. New states say which epoch was read.

@@ -1,7 +1,7 @@
 # A missing manifest is never a first start
 
 **The problem.** A job's drops and additions lie beside its `--manifest`. A master or sender that was started by hand made the manifest wherever it was pointed. So a mistyped name, or a share that was not mounted, looked like a first start, and the job trained on dropped samples or confirmed changes where nobody would find them.
-[Two](bug-changes-were-kept-beside-no-manifest.md) [rounds](bug-a-moved-manifest-had-no-note-of-epochs.md) of patches tried to tell the cases apart afterwards, with a note `MANIFEST.as-found` for a manifest that a node had made, and a test for a folder that "looks bare". Five failing tests were left, and each had a proof that no node could tell. All of the proofs assumed that a node may make the manifest.
+[Two](bugs/changes/changes-were-kept-beside-no-manifest.md) [rounds](bugs/changes/a-moved-manifest-had-no-note-of-epochs.md) of patches tried to tell the cases apart afterwards, with a note `MANIFEST.as-found` for a manifest that a node had made, and a test for a folder that "looks bare". Five failing tests were left, and each had a proof that no node could tell. All of the proofs assumed that a node may make the manifest.
 
 One of those tests did not show its bug. Its neighbouring job could not start, since `up` found no manifest, and the expected failure hid that. With `reshuffle index` there first, the drop in the mount point exited with 0.
 
@@ -11,7 +11,7 @@ One of those tests did not show its bug. Its neighbouring job could not start, s
 - Before each look at the change files, a master checks that the manifest is there. That also covers a share that goes away later, and a node of `up` that is restarted from `cluster.json`.
 - A master with no `--manifest` reads the changes at the record's place. It does not write there, and confirms none, as before.
 - Only the job's own `reached` note shows that a path is its own.
-- Under `run`, `--on-disks-only` does not apply to an addition. A launch may go on without the disks that have it, and [no rule on records](bug-an-addition-rewrote-released-epochs.md) can then take such a disk back.
+- Under `run`, `--on-disks-only` does not apply to an addition. A launch may go on without the disks that have it, and [no rule on records](bugs/changes/an-addition-rewrote-released-epochs.md) can then take such a disk back.
 
 `Reached::is_bare` is deleted, and no `.as-found` note is written any more. A node that must index before it knows the job's digest does so in its cache, so any manifest at a named path is one that somebody chose, or has the job's digest.
 

@@ -1,8 +1,8 @@
 # A quorum outlasts one machine
 
 **The problem.** The fault model promises that anything may happen to one machine that has both a master and a worker. Testers broke that in five ways. In each, something counted as a quorum
-that did not share a surviving disk with the quorum before it: [a removal's own rule](bug-a-removal-undid-a-confirmed-change.md), [a failed save](bug-a-failed-save-counted-as-a-vote.md),
-and [a lone master's word](bug-a-replaced-master-handed-out-dropped-samples.md).
+that did not share a surviving disk with the quorum before it: [a removal's own rule](bugs/masters/a-removal-undid-a-confirmed-change.md), [a failed save](bugs/masters/a-failed-save-counted-as-a-vote.md),
+and [a lone master's word](bugs/masters/a-replaced-master-handed-out-dropped-samples.md).
 
 The model had missed the first because it had an operator, and it had the loss of one machine, but no case had both.
 

@@ -55,5 +55,5 @@ The header's limit rose from 4 to 8 MiB, so that any record that fitted still do
 
 ## No more hellos in old versions
 
-An upgraded worker used to [greet an old master](bug-an-old-master-evicted-upgraded-workers.md) in that master's version, so as not to be evicted. That code only spoke to old programs, and needed one more encoder for each release.
+An upgraded worker used to [greet an old master](bugs/upgrades/an-old-master-evicted-upgraded-workers.md) in that master's version, so as not to be evicted. That code only spoke to old programs, and needed one more encoder for each release.
 It is gone. The guide now says to stop the masters first, and a worker still names both versions when it meets an old one.

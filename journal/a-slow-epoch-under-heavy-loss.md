@@ -4,7 +4,7 @@ A tester of the transports once saw an epoch not end within 90 s, with 30 to 80%
 
 Ten runs of about 50 s on a bridge, with five workers at 200 Mbit/s, showed no hang. But one or two early epochs took up to 34 s, where most later ones took under 5 s.
 
-**Cause.** The sender [cuts its rate to see whether that cures the loss](bug-congestion-was-put-up-with.md), here to as little as a thirtieth. Only newly announced frames can show that it does not. But the repairs of what went at the full rate come first, at the low one. One more cut would explain 90 s.
+**Cause.** The sender [cuts its rate to see whether that cures the loss](bugs/transports/congestion-was-put-up-with.md), here to as little as a thirtieth. Only newly announced frames can show that it does not. But the repairs of what went at the full rate come first, at the low one. One more cut would explain 90 s.
 
 Two changes were tried. Each figure of the first column is one run. The others are gains behind a switch of 100 Mbit/s, in three and six runs.
 

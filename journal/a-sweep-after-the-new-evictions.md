@@ -5,8 +5,8 @@
 86b5540b had lowered the bounds of the deep search. All five former bounds were run again, with today's 25 cases: no fork in 275 million states.
 The late quorum under etcd changed after that, so `make model` now has those bounds again, with one more fault in the third. On the final rules it found no fork in 130 cases and 355 million states, in 89 minutes of CPU.
 
-Three later rules lie outside the model, and change no quorum. [A repeated launch](bug-a-launch-was-repeated-without-a-ledger.md) and [a guest's record](bug-a-ballot-overtook-a-guests-record.md) only hold ballots back.
-[A worker that gives up a founding](bug-a-worker-kept-to-an-unfinished-founding.md) needs two runs, and the model has one. That rule rests on its argument and on the simulation.
+Three later rules lie outside the model, and change no quorum. [A repeated launch](bugs/masters/a-launch-was-repeated-without-a-ledger.md) and [a guest's record](bugs/masters/a-ballot-overtook-a-guests-record.md) only hold ballots back.
+[A worker that gives up a founding](bugs/masters/a-worker-kept-to-an-unfinished-founding.md) needs two runs, and the model has one. That rule rests on its argument and on the simulation.
 
 ## The simulation
 
@@ -14,8 +14,8 @@ Three later rules lie outside the model, and change no quorum. [A repeated launc
 
 | seeds | what happened | cause | fix |
 |---|---|---|---|
-| 7390800110 | an order in an old term | The product: [our bound on a sender's term](bug-a-relays-term-ended-recovery.md). | b41f43c4 |
-| 18, such as 302140800342 and 500140800721 | an eviction leaves a disk that cannot hold a slice | The judge wanted room for a whole slice, but a job with rounds [must evict](bug-eviction-misjudged-the-disks.md) without that. | It wants room for one round of each of a worker's readers. |
+| 7390800110 | an order in an old term | The product: [our bound on a sender's term](bugs/transports/a-relays-term-ended-recovery.md). | b41f43c4 |
+| 18, such as 302140800342 and 500140800721 | an eviction leaves a disk that cannot hold a slice | The judge wanted room for a whole slice, but a job with rounds [must evict](bugs/masters/eviction-misjudged-the-disks.md) without that. | It wants room for one round of each of a worker's readers. |
 | 13890800640 | no release | Past the fault model's first limit, an old disk took the job's name away. `status` asked for `init`, and the simulated operator gave none while a ledger had the name. | It gives `init` to the master that asks. |
 
 The judge's bar is now lower for jobs with rounds or with weights under 1. It is higher where readers divide unevenly, or weights are over 1. Somebody who did not write the last two fixes has read them.
@@ -35,7 +35,7 @@ One table is wider: the judge of quorums has learnt [the new late quorum under e
 
 | seed | in the product | fix |
 |---|---|---|
-| 500177000226 | [An eviction left a disk too small](bug-eviction-misjudged-the-disks.md#three-more-mistakes-in-that-sum). | See there. |
+| 500177000226 | [An eviction left a disk too small](bugs/masters/eviction-misjudged-the-disks.md#three-more-mistakes-in-that-sum). | See there. |
 | 13890800640 | `init` had to be repeated when a forced record with no name came back. | A ledger that has the run under its name stands for it. |
 | 13428007081 | `status` said to bring back a worker that it was turning away. It named only members, and this one's removal had been cut short. | It names every voter. |
 
@@ -68,10 +68,10 @@ Each is `reshuffle-sim sweep --from $((M * 1000000 + OFFSET)) --seeds N`, for th
 
 | seed | cause |
 |---|---|
-| 10179000111 | [A worker kept to a founding that was cut short](bug-a-worker-kept-to-an-unfinished-founding.md). |
-| 308179001642 | [A removed worker kept a slice that its ranks had left](bug-a-removed-worker-kept-its-slice.md). |
-| 413181000330 | [The drops of two sides made an impossible record](bug-united-drops-made-an-impossible-record.md). |
-| 500181000425 | [Senders hung up on sound relays at a takeover](bug-senders-left-relays-at-a-takeover.md). |
+| 10179000111 | [A worker kept to a founding that was cut short](bugs/masters/a-worker-kept-to-an-unfinished-founding.md). |
+| 308179001642 | [A removed worker kept a slice that its ranks had left](bugs/workers/a-removed-worker-kept-its-slice.md). |
+| 413181000330 | [The drops of two sides made an impossible record](bugs/changes/united-drops-made-an-impossible-record.md). |
+| 500181000425 | [Senders hung up on sound relays at a takeover](bugs/transports/senders-left-relays-at-a-takeover.md). |
 | 13181005147 | The judge, which said that a worker with a sound disk had forgotten a record. |
 
 In that last seed, `--force` split a job, which was then upgraded. A worker of one side took the other side's committed record, as it must when the sides meet.
@@ -84,9 +84,9 @@ Most of the ranges were then swept at the offsets 190000000 and 191000000, while
 
 | seed | cause |
 |---|---|
-| 513440000873 | [A lease opened a slice with other samples](bug-a-lease-outlived-its-history.md). |
-| 302191000380 | [Reads that ran ahead held the next round back](bug-reads-held-the-next-round-back.md). |
-| 14191008801 | [A launch was repeated without one ledger's promise](bug-a-launch-was-repeated-without-a-ledger.md). |
+| 513440000873 | [A lease opened a slice with other samples](bugs/trainers/a-lease-outlived-its-history.md). |
+| 302191000380 | [Reads that ran ahead held the next round back](bugs/transports/reads-held-the-next-round-back.md). |
+| 14191008801 | [A launch was repeated without one ledger's promise](bugs/masters/a-launch-was-repeated-without-a-ledger.md). |
 | 13440004745, 513441001702 | First versions of two of the fixes. |
 | 13190007430 | A first version of the judge's new check, which also held a move from before the upgrade to the converted order. |
 | 13441005515 | The simulated upgrade gave the records of two sides one number, so the judge took one for the other. Their counts now differ, as those of two runs already did. |
@@ -95,8 +95,8 @@ With all of those fixes, at dc055e9e, 4 of 100,000 failed at the offset 19200000
 
 | seeds | cause |
 |---|---|
-| 502192000248, 502192000326 | A file outgrew its budget, as in [seed 202001000149](bug-repeats-crossed-the-link-many-times.md). |
-| 200192000279 | [After a wipe, a read waited behind other fetches](bug-a-read-waited-behind-other-fetches.md). |
+| 502192000248, 502192000326 | A file outgrew its budget, as in [seed 202001000149](bugs/transports/repeats-crossed-the-link-many-times.md). |
+| 200192000279 | [After a wipe, a read waited behind other fetches](bugs/transports/a-read-waited-behind-other-fetches.md). |
 | 13442009424 | The judge. `--force` during a partition split a job, as it may. The judge counted the master on the other side as heard, since that had said seconds before that it held another run. An excuse for that was written, and taken out again: the seed now takes another course, so nothing could check it. |
 
 Other changes have since given that last seed another course, so its test shows nothing. It fails at dc055e9e.
@@ -119,25 +119,25 @@ No fix is possible. Take the same run without the operator: m1, w0 and w2 hold t
 m0 goes on from w1's old record, and the trainer asks for its epoch 0. Then w0, which had been removed, brings a later record, and m1 commits serial 2 again. w1 answers the waiting request with the slice of serial 1, which it holds over.
 The judge remembers the handover of serial 2 from before the disk went back. w1 cannot. [See below](#three-judges-that-changed).
 
-**13445008141: a term is claimed without a quorum.** [That was the product's, and is fixed](bug-a-late-founding-hid-a-forced-record.md).
+**13445008141: a term is claimed without a quorum.** [That was the product's, and is fixed](bugs/masters/a-late-founding-hid-a-forced-record.md).
 
 ### The last sweeps
 
 | code | `OFFSET` | of 100,000, these failed |
 |---|---|---|
 | with the fix of 13445008141 | 196000000 | 13196008529 |
-| with [repeats counted once](bug-a-repeated-source-blocked-an-eviction.md), and the judges of forgetting and of handovers changed | 197000000 | 13197001588, 2947000732, 200197000654, 308197001645 |
+| with [repeats counted once](bugs/masters/a-repeated-source-blocked-an-eviction.md), and the judges of forgetting and of handovers changed | 197000000 | 13197001588, 2947000732, 200197000654, 308197001645 |
 
 So no 100,000 new seeds have yet passed. With the fix of 13197001588, 15,000 more from eleven ranges did, at the offset 198000000.
 
-**13197001588** was the product's, and [is fixed](bug-a-ballot-overtook-a-guests-record.md).
+**13197001588** was the product's, and [is fixed](bugs/masters/a-ballot-overtook-a-guests-record.md).
 
-**2947000732** [has since been closed](bug-a-standby-voted-over-a-record-that-it-knew.md#a-founding-that-lost-a-race). Three blank masters race to begin a launch with one worker. m1's founding stays uncommitted in its own ledger, and m0's run gets to serial 8. The worker is then wiped, and stays with m1, which has `init`.
+**2947000732** [has since been closed](bugs/masters/a-standby-voted-over-a-record-that-it-knew.md#a-founding-that-lost-a-race). Three blank masters race to begin a launch with one worker. m1's founding stays uncommitted in its own ledger, and m0's run gets to serial 8. The worker is then wiped, and stays with m1, which has `init`.
 m1 takes the other two for foreign, says so, and also offers `keep --force`. The simulated operator gives that, and the real run is lost.
 We let a ledger's report make an unfinished founding give way, as a worker's record does, also if the master made it itself: `gives_way_to` in `admits_run` and `is_ahead`.
 That seed then passed, but 2 of 4,000 others never released an epoch again: 2947000423 and 13449001811. Both pass without the change, so it was undone. They were not traced.
 
-**308197001645** [has since been traced and fixed](bug-a-step-to-the-start-of-epoch-0.md). In a job with eight rounds, the only member, w2, restarts with an older record than it had been told. A new master takes the early release of epoch 0 for unfinished, and sets its first round as the goal.
+**308197001645** [has since been traced and fixed](bugs/masters/a-step-to-the-start-of-epoch-0.md). In a job with eight rounds, the only member, w2, restarts with an older record than it had been told. A new master takes the early release of epoch 0 for unfinished, and sets its first round as the goal.
 w2's trainer asks for epoch 1. For two minutes w2 sends no needs for that goal, and the master waits for its slice. It fails before these fixes too.
 
 ### Three judges that changed

@@ -1,6 +1,6 @@
 # One flag waives every doubt, so that new checks can refuse
 
-**The problem.** Two checks were known to be right, and had been undone: that a checksum file is [no sample](bug-checksum-files-were-samples.md), and that a server's failure [does not mean "absent"](bug-a-failure-hid-a-file-beside-the-shards.md). On new machines with no manifest, a stored job looks like a new one, so a new refusal stops it. The only way on was `--train-on`, which is part of the job's id.
+**The problem.** Two checks were known to be right, and had been undone: that a checksum file is [no sample](bugs/corpus/checksum-files-were-samples.md), and that a server's failure [does not mean "absent"](bugs/corpus/a-failure-hid-a-file-beside-the-shards.md). On new machines with no manifest, a stored job looks like a new one, so a new refusal stops it. The only way on was `--train-on`, which is part of the job's id.
 
 **The choice.** `--trust-corpus` waives every `Doubt` and selects nothing, so it is in no id. The manifest keeps the waived doubt, and a new job without the flag is still refused. Both checks are now doubts. The made-up name that `look_for` asked for is gone: a failure that is the same for every path proved nothing.
 

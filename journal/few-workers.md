@@ -1,6 +1,6 @@
 # Few workers: keepsakes
 
-**Keepsakes have since [been removed](what-each-mechanism-buys.md#keepsakes).** They were last in 49cc790, and came back [for heavy samples only](bug-heavy-tails-over-half.md).
+**Keepsakes have since [been removed](what-each-mechanism-buys.md#keepsakes).** They were last in 49cc790, and came back [for heavy samples only](bugs/forecasts/heavy-tails-over-half.md).
 
 **The problem.** At 8 workers `ring` sent 0.159 of the corpus an epoch, just as at 240, although an eighth of the samples
 stay where they are. Against a cache with foresight that left us at 0.27 of its time at 16 workers, where a quarter was asked.

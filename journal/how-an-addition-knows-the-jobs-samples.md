@@ -1,6 +1,6 @@
 # How an addition knows the job's own samples
 
-**The problem.** `corpus add` must take no sample twice, bring no dropped one back, and leave no new one out. But equal bytes may be a copy or chance, as with label files. [Four testers in a row](bug-three-more-ways-to-mistake-a-copy.md) broke the code that told these apart by names, folders and counts.
+**The problem.** `corpus add` must take no sample twice, bring no dropped one back, and leave no new one out. But equal bytes may be a copy or chance, as with label files. [Four testers in a row](bugs/changes/three-more-ways-to-mistake-a-copy.md) broke the code that told these apart by names, folders and counts.
 At the end it still left out equal labels, and took a renamed loose file, rows that were rewritten into other shards, and a shard that had grown and been gzipped, dropped rows included.
 
 **The rule.** Two things prove that a file is the job's, and it is left out:

@@ -22,7 +22,7 @@ Seeds 10140049317 and 201390080129 had a master direct a worker by an earlier re
 [The first fix](one-kind-of-ballot.md#after-a-split-that-was-forced-on-both-sides) looked at the worker's label, which is overwritten as soon as the proposal is sent, and passed over a worker that held the other side's proposal.
 Now any holder that shows such a record stops the master from directing anybody, until its next commit. The rule for commits is unchanged.
 
-[Jobs that hung with two runs](a-job-founded-twice.md) have their own entry.
+[Jobs that hung with two runs](bugs/masters/a-job-founded-twice.md) have their own entry.
 
 ## In the judges
 
@@ -52,7 +52,7 @@ The aim was 300,000 new seeds with no failure. At b7fafaee, 15 of 300,400 had fa
 |---|---|---|
 | 5890200502 | an epoch begins without a sample | The judge. The worker handed the slice over, and found a flipped byte later in that turn. The judge reads the list only after the turn. |
 | 11390201514 | no release | The simulated operator. The only member's disk was emptied in an upgrade, and a ledger was blank. `status` rightly asked for force, but the judge had not noted the loss. |
-| 14390201673 | no release | The product, past the fault model's first and third limits. Everything was lost twice, and an old disk brought a lost run back. One master follows that run, and neither names the other. [They now do](bug-masters-of-two-runs-did-not-name-each-other.md). |
+| 14390201673 | no release | The product, past the fault model's first and third limits. Everything was lost twice, and an old disk brought a lost run back. One master follows that run, and neither names the other. [They now do](bugs/masters/masters-of-two-runs-did-not-name-each-other.md). |
 
 Seed 200140060668 now passes even without its fix, since the nodes' timing has changed.
 

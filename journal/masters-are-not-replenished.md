@@ -18,7 +18,7 @@ None was built. Each was followed on paper until it broke a rule.
 
 ## Why no list may grow
 
-Without etcd, a new launch [starts once it knows that the last has stopped](bug-an-earlier-launch-went-on.md). One way to know is that all the masters in its folders' list refuse connections.
+Without etcd, a new launch [starts once it knows that the last has stopped](bugs/launches/an-earlier-launch-went-on.md). One way to know is that all the masters in its folders' list refuse connections.
 
 Take masters on A, B and C, and a worker on D. D is cut off. B and C are replaced by E and F, which get masters. `run` ends on A, and the launch goes on under E. The hosts A, B and C are up again, with nothing running.
 Now the same line is typed on D and new machines. D sees three refusals. It sees exactly the same if the launch has ended and no master was ever added, and then it must start. So it starts in both cases, and two launches write one checkpoint.

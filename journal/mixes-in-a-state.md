@@ -38,4 +38,4 @@
 
 154 lives of eight launches were run while the harness grew: 14 with no takedowns, 70 with takedowns and an added source, and 70 with views and a second `--job` too. None showed a fault of the product. One failed since `run` refuses, as it is meant to, machines that remember different branches; the life now follows that error's advice. Three planted bugs were each found within two lives: an epoch in progress that did not count as begun, for a loader and for a stream, and no check for a missing plan.
 
-**A bare `EpochLoader` under Lightning** first had a check of its own, for states that Lightning does not load between epochs. It was dead code: with `max_steps`, which mixes require, Lightning always loads them. [It then miscounts the next epoch](bug-lightning-was-given-an-epoch-loader.md#between-epochs-under-max_steps).
+**A bare `EpochLoader` under Lightning** first had a check of its own, for states that Lightning does not load between epochs. It was dead code: with `max_steps`, which mixes require, Lightning always loads them. [It then miscounts the next epoch](bugs/trainers/lightning-was-given-an-epoch-loader.md#between-epochs-under-max_steps).

@@ -59,7 +59,7 @@ goes without the other's. The master's side of that is restated in the model, si
 ## Sweeps
 
 At ac9e63f8, 4 of 140,000 new seeds failed (from 7100000000): two early evictions, and two terms claimed with no quorum. b9342d84 mended them. At 225570b7, none of 40,000 failed (from 7200000000).
-**Both sweeps were of the forgery family alone,** which this entry at first did not say. They show nothing of launches, upgrades or lost ledgers. Sweeps of those found [more](bugs-of-runs-and-launches.md).
+**Both sweeps were of the forgery family alone,** which this entry at first did not say. They show nothing of launches, upgrades or lost ledgers. Sweeps of those found [more](bugs/masters/bugs-of-runs-and-launches.md).
 Seed 102000000364 was the judge's mistake: under etcd it wanted no answer at all from other masters, who are now asked after a power cut.
 
 ## After a split that was forced on both sides

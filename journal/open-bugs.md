@@ -6,52 +6,52 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | test | cause |
 |---|---|
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
-| `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | [Both runs make a plain loop's calls](bug-a-first-step-did-not-finish-its-batch.md). |
-| `test_lightning_overfits_the_data_modules_batches` | [It takes a fit that stays in one epoch](bug-overfit-batches-gave-no-advice.md). |
+| `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | [Both runs make a plain loop's calls](bugs/trainers/a-first-step-did-not-finish-its-batch.md). |
+| `test_lightning_overfits_the_data_modules_batches` | [It takes a fit that stays in one epoch](bugs/trainers/overfit-batches-gave-no-advice.md). |
 | `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |
-| `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | The two launches share no node and no record, and [the fence](bug-a-cut-off-launch-overwrote-checkpoints.md) needs etcd. [A marker beside `--manifest`](what-a-launch-cannot-tell.md) ended sweeps. |
-| `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. [Only a count beside it](bug-faults-that-only-a-neighbour-shows.md) shows the loss. |
-| `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bug-faults-that-only-a-neighbour-shows.md). |
-| `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bug-faults-that-only-a-neighbour-shows.md). |
-| `test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` | [Only an old copy's manifest says which rows it holds](bug-dropped-rows-stayed-in-other-copies.md). |
-| `test_a_dropped_sample_is_overwritten_in_place_in_an_earlier_releases_copy` | btrfs [turns copy on write off only for an empty file](bug-staged-samples-stayed-on-btrfs.md#copies-of-earlier-releases). |
-| `test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks` | [Nothing says that the job has begun](bug-an-old-job-on-new-disks-looks-new.md). |
-| `test_a_listed_shard_that_the_job_began_without_stops_no_addition` | [The whole place is checked](bug-old-shards-stopped-an-addition.md#what-is-left). |
+| `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | The two launches share no node and no record, and [the fence](bugs/launches/a-cut-off-launch-overwrote-checkpoints.md) needs etcd. [A marker beside `--manifest`](what-a-launch-cannot-tell.md) ended sweeps. |
+| `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. [Only a count beside it](bugs/corpus/faults-that-only-a-neighbour-shows.md) shows the loss. |
+| `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bugs/corpus/faults-that-only-a-neighbour-shows.md). |
+| `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bugs/corpus/faults-that-only-a-neighbour-shows.md). |
+| `test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` | [Only an old copy's manifest says which rows it holds](bugs/security/dropped-rows-stayed-in-other-copies.md). |
+| `test_a_dropped_sample_is_overwritten_in_place_in_an_earlier_releases_copy` | btrfs [turns copy on write off only for an empty file](bugs/security/staged-samples-stayed-on-btrfs.md#copies-of-earlier-releases). |
+| `test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks` | [Nothing says that the job has begun](bugs/upgrades/an-old-job-on-new-disks-looks-new.md). |
+| `test_a_listed_shard_that_the_job_began_without_stops_no_addition` | [The whole place is checked](bugs/changes/old-shards-stopped-an-addition.md#what-is-left). |
 | `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. [Only a key for each worker would tell them apart](what-the-guards-leave-open.md). |
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
 | `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](a-dropped-key-stays-dropped.md). |
 | the two that end in `_before_the_exit`, `test_a_trainer_may_restart_in_its_epoch_though_its_old_process_outlives_the_next_release`, `test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_its_memory` | [Each has a twin, or no room](trainers-open-bugs.md). |
-| `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container`, `test_after_a_lost_disk_a_read_of_an_expired_slice_raises` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bug-a-wiped-worker-could-not-see-its-trainers.md). |
-| `test_replicas_that_stood_apart_resume_in_another_order` | The order of the machines decides [which readers make up a replica](bug-a-split-model-resumed-with-other-turns.md). |
+| `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container`, `test_after_a_lost_disk_a_read_of_an_expired_slice_raises` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bugs/workers/a-wiped-worker-could-not-see-its-trainers.md). |
+| `test_replicas_that_stood_apart_resume_in_another_order` | The order of the machines decides [which readers make up a replica](bugs/trainers/a-split-model-resumed-with-other-turns.md). |
 | `test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica` | A broadcast [waits for the other ranks](a-replicas-ranks-fetch-together.md). |
-| `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bug-checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
-| `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bug-torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. |
-| `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bug-damaged-shards-lost-samples.md). No fix is possible. |
+| `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bugs/trainers/checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
+| `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bugs/launches/torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. |
+| `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bugs/corpus/damaged-shards-lost-samples.md). No fix is possible. |
 | `test_indexing_takes_no_more_memory_for_more_loose_files` | [The list of files is in memory](indexing-in-bounded-memory.md). An attempt saved only a quarter. |
 | `test_an_impersonated_google_login_keeps_to_retry_after` | [Google's library retries by itself](waiting-out-throttling.md#googles-tokens), whatever policy it is given. |
-| `test_a_sender_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bug-a-mistyped-store-was-waited-for.md), which a job's new sender must outlast. |
-| `test_with_readers_a_restarted_trainer_gets_its_epoch_while_no_master_answers` | Its worker [may have missed a drop](bug-a-replaced-master-handed-out-dropped-samples.md), and no job declares that it never drops. |
+| `test_a_sender_refuses_a_corpus_at_a_mistyped_port` | It [looks like an outage of the store](bugs/corpus/a-mistyped-store-was-waited-for.md), which a job's new sender must outlast. |
+| `test_with_readers_a_restarted_trainer_gets_its_epoch_while_no_master_answers` | Its worker [may have missed a drop](bugs/masters/a-replaced-master-handed-out-dropped-samples.md), and no job declares that it never drops. |
 | `test_with_etcd_a_job_outlives_a_power_cut_that_a_standby_does_not`, `under_etcd_one_of_three_is_evicted_though_another_was_wiped` | Each [looks like a history](waits-that-keep-a-record-safe.md) in which going on would lose a confirmed change. |
 | `test_a_job_with_no_spare_takes_short_rows_under_a_long_path_in_capitals` | The allowance for the index leaves out each record's rounding, and there is no spare to take that from. Packing does not shorten such keys. |
 | `test_padding_serves_machines_with_unequal_numbers_of_ranks` | Slices are equal, so such machines' ranks get unequal numbers of samples. A fix takes slices that are weighted by ranks. |
-| `test_samples_of_several_slices_cost_at_most_half` | What no disk has room to keep [must cross the link when it changes owner](bug-heavy-tails-over-half.md#what-is-left). |
-| `test_a_sample_of_nearly_a_slice_costs_at_most_half` | [Its lane outweighs the others](bug-heavy-tails-over-half.md#what-is-left), and the slices fix the lanes. |
-| `test_rows_of_a_few_bytes_cost_at_most_half` | [Hashes, ids and keys](bug-tiny-rows-over-half.md) outweigh the rows. |
+| `test_samples_of_several_slices_cost_at_most_half` | What no disk has room to keep [must cross the link when it changes owner](bugs/forecasts/heavy-tails-over-half.md#what-is-left). |
+| `test_a_sample_of_nearly_a_slice_costs_at_most_half` | [Its lane outweighs the others](bugs/forecasts/heavy-tails-over-half.md#what-is-left), and the slices fix the lanes. |
+| `test_rows_of_a_few_bytes_cost_at_most_half` | [Hashes, ids and keys](bugs/forecasts/tiny-rows-over-half.md) outweigh the rows. |
 | `test_structured_costs_at_most_half_when_it_deals_afresh` | It is [the published scheme](the-structured-cover.md), and its layout is dealt afresh every 1,024 epochs. |
-| `test_a_worker_keeps_its_room_after_a_snapshot` | A snapshot [holds any reserve too](bug-room-that-was-not-reserved.md). |
+| `test_a_worker_keeps_its_room_after_a_snapshot` | A snapshot [holds any reserve too](bugs/workers/room-that-was-not-reserved.md). |
 | `test_senders_send_no_sample_of_an_owner_that_only_stands_still` | It [looks like one that is slow or dead](what-a-busy-machine-costs.md). |
 | `test_a_first_epoch_under_multicast_costs_one_pass_though_a_worker_stands_still` | [To wait for it](what-a-busy-machine-costs.md) holds up all the others. |
-| `test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs` | btrfs [frees only whole extents](bug-a-cut-freed-nothing-on-btrfs.md). |
-| `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | To lay those files out anew [takes a free block](bug-no-save-on-a-full-btrfs.md). |
-| `test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first` | [The store's host waits for no other replica](bug-a-regrouped-resume-loses-its-store.md). No fix was tried. |
-| `test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port` | [Another version's answer names no job](bug-replace-waits-for-another-versions-job.md). No fix was tried. |
-| `test_a_launch_begins_again_on_a_full_btrfs` | [It waits for room to post its address](bug-no-restart-on-a-full-btrfs.md). No fix was tried. |
-| `test_a_job_with_no_spare_goes_on_after_a_drop_on_a_full_disk` | The worker [gives back room that it may not take again](bug-a-drop-stops-a-job-on-a-full-disk.md). |
-| `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | All awaited repeats are fetched. [To fetch fewer starved the loaders](bug-many-reads-of-repeats-took-the-link.md). |
+| `test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs` | btrfs [frees only whole extents](bugs/workers/a-cut-freed-nothing-on-btrfs.md). |
+| `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | To lay those files out anew [takes a free block](bugs/workers/no-save-on-a-full-btrfs.md). |
+| `test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first` | [The store's host waits for no other replica](bugs/trainers/a-regrouped-resume-loses-its-store.md). No fix was tried. |
+| `test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port` | [Another version's answer names no job](bugs/upgrades/replace-waits-for-another-versions-job.md). No fix was tried. |
+| `test_a_launch_begins_again_on_a_full_btrfs` | [It waits for room to post its address](bugs/masters/no-restart-on-a-full-btrfs.md). No fix was tried. |
+| `test_a_job_with_no_spare_goes_on_after_a_drop_on_a_full_disk` | The worker [gives back room that it may not take again](bugs/workers/a-drop-stops-a-job-on-a-full-disk.md). |
+| `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | All awaited repeats are fetched. [To fetch fewer starved the loaders](bugs/transports/many-reads-of-repeats-took-the-link.md). |
 | `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says` | [Reads run ahead of the rounds](small-rounds-of-a-mixture.md), which then fetch the same samples. |
-| `test_plan_holds_under_the_grid_on_small_disks_for_many_samples`, `test_plan_holds_under_the_grid_on_small_disks_in_rounds`, `test_plan_holds_for_short_rounds_under_multicast` | [To follow the disks](bug-plan-overstated-rounds-and-repeats.md) takes too long for the first, and is not enough for the others. |
-| `test_plan_holds_for_an_uncoded_repeat_in_rounds` | [Its disks are not followed](bug-uncoded-repeats-in-rounds-were-not-foretold.md). |
-| `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bug-a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
+| `test_plan_holds_under_the_grid_on_small_disks_for_many_samples`, `test_plan_holds_under_the_grid_on_small_disks_in_rounds`, `test_plan_holds_for_short_rounds_under_multicast` | [To follow the disks](bugs/forecasts/plan-overstated-rounds-and-repeats.md) takes too long for the first, and is not enough for the others. |
+| `test_plan_holds_for_an_uncoded_repeat_in_rounds` | [Its disks are not followed](bugs/forecasts/uncoded-repeats-in-rounds-were-not-foretold.md). |
+| `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bugs/forecasts/a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
 | `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. [A trial of the first failed](a-dropped-key-stays-dropped.md). |
 | `after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought` | A hurried fetch is not cut down to the samples that the worker still lacks. |
 | `test_one_file_that_only_all_disks_together_can_hold_is_read_once` | A file has one holder, and [a mirror is a whole file](mirrors-that-give-way.md). |

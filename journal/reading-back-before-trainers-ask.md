@@ -1,6 +1,6 @@
 # Reading back before trainers ask
 
-**The problem.** Since [rot before a release](bug-rot-before-a-release.md), a worker read its coming slice back once trainers had asked, one read at a time. With slices of 2.5 GB and 20 s of training,
+**The problem.** Since [rot before a release](bugs/workers/rot-before-a-release.md), a worker read its coming slice back once trainers had asked, one read at a time. With slices of 2.5 GB and 20 s of training,
 trainers waited 3.8 s in every epoch, or 19%.
 
 **The promise** is now stated from the moment at which a worker says that it is ready: no check is older than `--trust-hashes-for` and one read of the slice, unless it was made after trainers asked.

@@ -32,7 +32,7 @@ It also showed a limit. A sample that the lost worker had for two epochs in a ro
 
 A replacement that starts at once also waits 3 s for the master to give up the silent holder of its name, or 10 s with credentials. That is now nearly all of the loss.
 Both waits stay. Under `run` the head has itself waited 3 s before it gives a name away, so the first is over by then. The second holds back only the next release, for at most 7 s more, and torchrun takes 16 s or longer to admit the machine.
-To lift it would take the head's word, and the head needs only the workers' key, against whose holders [the wait protects](bug-stolen-name.md).
+To lift it would take the head's word, and the head needs only the workers' key, against whose holders [the wait protects](bugs/security/stolen-name.md).
 
 **A cost with tiny samples.** The first batch came later than before. In `benchmarks/replaced_machine.py --transport peers --slice-samples 500000` (4 workers, 200 bytes a sample, the first epoch, no cap), it came 2 to 3 s after the
 slice was handed over, against 0.1 s in 0.4.0. A quarter of that slice has no other copy. The guess was that what senders supply for the first reads queues behind all that peers have sent, since blocks reach the disk in order. Three tries, on a busy machine:

@@ -5,16 +5,16 @@ A tester of the known limits reproduced the first two. For each, a right program
 | the wrong program | the right one | what we looked at |
 |---|---|---|
 | Under Accelerate, a generator cuts each batch into rows and carries the rest over. A resume loses that rest. | The same generator throws the rest away. | Both take one batch for each `backward` and step. The rest is a variable of the program's. |
-| torchdata's own `load_state_dict` of a state of 0.3.0, over a wrapper that hides the dataset, on other ranks | The same on the same ranks | The state has only the loader's counts. [Later ones have a note](bug-a-wrappers-count-on-other-ranks.md). |
+| torchdata's own `load_state_dict` of a state of 0.3.0, over a wrapper that hides the dataset, on other ranks | The same on the same ranks | The state has only the loader's counts. [Later ones have a note](bugs/trainers/a-wrappers-count-on-other-ranks.md). |
 | A `commit` while a buffer holds earlier samples | The same commit with the buffer empty | The buffer is the program's. |
 | A look at all of `marked()`, and a later commit | Gradients that are carried over a short pass | [Loops that could mean two things](loops-that-could-mean-two-things.md) has this and the next two. |
-| A save after Accelerate's first step, on a batch that has several | A save after an ordinary first step | The second step has yet to happen. [The resumed loop may show it](bug-a-first-step-did-not-finish-its-batch.md). |
+| A save after Accelerate's first step, on a batch that has several | A save after an ordinary first step | The second step has yet to happen. [The resumed loop may show it](bugs/trainers/a-first-step-did-not-finish-its-batch.md). |
 | A count of epochs that is one behind, with no `set_epoch` | A count that is right | The loader never sees the count. The guides' loops now all call `set_epoch`. |
 | `consumed` is a sum of lengths, after bad files have taken just one batch's worth | It is steps times batch size, with one batch read ahead | The count and the reads are the same. We take the guide's form, which can only repeat. |
 | A state of 0.3.0 from an epoch that was released again after a drop within it | One from the epoch's first release, after that drop | Both count the same changes. We take the first release, which can only repeat. |
 | A checkpoint that names no job, under another corpus | The same under its own | The text has only members and counts, and is the same for both. |
 | A collator drops one of 4 samples, and gives fields of 3 and 11 rows | One keeps all 4, which have 3 boxes and 11 tokens | The batches have the same shapes. A count of rows is believed only if all fields agree. |
-| A checkpoint of 0.1.0 with 4 batches a step, resumed with 6 | One with 6 | After 7 batches [Lightning's counts](bug-lightning-misread-old-checkpoints.md) are the same. |
+| A checkpoint of 0.1.0 with 4 batches a step, resumed with 6 | One with 6 | After 7 batches [Lightning's counts](bugs/trainers/lightning-misread-old-checkpoints.md) are the same. |
 | Each of N ranks reads its own random 1/N of the samples, as a division | The same reads, as an early end with a seed for each rank | The indices have the same distribution, but for overlaps. We refuse both. |
 
 A peek on one rank, before the others have asked for the epoch, cannot return: the slice is released only once all have asked, since the release takes the last one away.
@@ -31,7 +31,7 @@ But a collator that keeps all samples, of which some have no label, went from th
 
 ## Why the sum of lengths and the state of 0.3.0 do not raise
 
-The guides promise that their twins resume: steps times batch size behind a prefetcher, and any state after a drop. Neither loses a sample, except [behind a sampler that shuffles](bug-a-shuffled-state-of-0-3-0.md), where the state of 0.3.0 does raise.
+The guides promise that their twins resume: steps times batch size behind a prefetcher, and any state after a drop. Neither loses a sample, except [behind a sampler that shuffles](bugs/trainers/a-shuffled-state-of-0-3-0.md), where the state of 0.3.0 does raise.
 0.3.0 miscounts that sum in the same way: 216 for 220, in the same test.
 
 For the state of 0.3.0 we tried the rule that 0.3.0 has in effect: if its epoch is the released one, the state is of that release. That mended the epoch that was begun anew.

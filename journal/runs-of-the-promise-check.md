@@ -113,12 +113,12 @@ Every run of [the check](../tests/promise_check/README.md), by commit. Each brea
 Under `--launches`, the releases are the epochs that were trained to their end. a86d4cf was built with the one line of ebc507f, without which it does not compile. Most runs shared a machine that was overloaded several times.
 
 **The split at 5bdb37a** (seed 840808, 17 members, no etcd) took one cut, and a `members remove` without `--force` 2.1 s later. The master took the standby for reachable, it seems on an answer from just before
-the cut. A fresh answer would not have been safe either, since it does not keep the standby from leading later. [It is fixed](bug-removing-a-majority.md).
+the cut. A fresh answer would not have been safe either, since it does not keep the standby from leading later. [It is fixed](bugs/masters/removing-a-majority.md).
 
-**The exit at c96f0d6** (seed 850912) was that of a wiped master, which restarted while its disk was too full for a folder. [It is fixed](bug-no-room-for-a-masters-folder.md).
+**The exit at c96f0d6** (seed 850912) was that of a wiped master, which restarted while its disk was too full for a folder. [It is fixed](bugs/masters/no-room-for-a-masters-folder.md).
 
 **D28** is the [known issue](../docs/known-issues.md) of a lost worker with no etcd. It is still open at 43036d6 (seed 930001) and 54112db (seed 940005): the four that restarted could not vouch for the time before, so the master had no quorum to evict with. The advice of `status` worked.
-So was the larger default budget of a heavy tail (D40), since [undone](bug-heavy-tails-over-half.md), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
+So was the larger default budget of a heavy tail (D40), since [undone](bugs/forecasts/heavy-tails-over-half.md), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
 
 **The launch at 4f03f2e** (seed 910357) was elastic, and lost one machine of four after they had met and before the launch had taken effect. The others gave up, where they should have gone on. d5b0202 fixes that.
 
@@ -132,7 +132,7 @@ because Lightning puts SIGTERM off and torchrun takes 30 s to kill it. Twice it 
 
 **The wait at 4837325** (seed 920064) was of a launch that had three of the four machines of the one before. The fourth woke with one of its masters, which could never go on. The new launch waited for it all the same,
 and gave up at `--launch-timeout`. It asks whether half of the members have come only if the earlier masters are silent. This is still open, as a [known issue](../docs/known-issues.md).
-43036d6 and 0b4fb7c had a fix, which [0b8cd0b undid](bug-a-leftover-held-a-launch-up.md), because it could give one epoch two memberships. At 54112db the same case, by hand, gave up again,
+43036d6 and 0b4fb7c had a fix, which [0b8cd0b undid](bugs/launches/a-leftover-held-a-launch-up.md), because it could give one epoch two memberships. At 54112db the same case, by hand, gave up again,
 once with the freeze and once without. It went through when the machine stayed frozen.
 
 **The other reports at 4837325.** In `replaced`, a cut healed while both processes ran, and the new one rightly exited over its name. And old processes that had etcd on their side took the lead, after the other
@@ -140,7 +140,7 @@ had stepped down; the serials show one history. Under `--launches`, a torchrun t
 PyTorch's error for its lost store came up through the dataset's checks, which use that store. The check still reports the last as **known_errors**.
 
 **By hand at 4837325,** for what the check leaves out. D45 held over 10,940 epochs, with a worker or the sender killed every second, and so did D113. D121 did not: two jobs became one launch if they differed in torchrun's port and
-had one `--port`, or were different Slurm jobs that both set `MASTER_ADDR`. [That is fixed](bug-jobs-met-at-one-port.md). At 43036d6 both pairs were refused three times of three, the machines of one job still met,
+had one `--port`, or were different Slurm jobs that both set `MASTER_ADDR`. [That is fixed](bugs/launches/jobs-met-at-one-port.md). At 43036d6 both pairs were refused three times of three, the machines of one job still met,
 and D113 held again. D45 was not tried again. At 54112db neither pair mixed, in one try each.
 
 **The report at 54112db** (seed 940004, `remove_half`) was of **release_is_kept**: trainers had had epoch 86, and the leader was said to be at 85. That status was 0.22 s old, and the release had come in between.
@@ -170,7 +170,7 @@ A sender that waited for a changed file did so once it was restarted, as did a s
 A master with no record did so over a late mount while its workers called it, as did a standby under etcd whose corpus was at another path than the leader's.
 
 **By hand at c956467,** with most workers removed and no release since. Of 291 jobs whose nodes then restarted, lost their disks or stayed off at random, none answered wrongly, and 41 waited for an operator.
-Played again under 05f6506, 28 of those went on. In 23 of the 28 all of the few had been wiped, which is [the recorded cost](bug-removing-a-majority.md#the-few-forgot-that-the-rest-were-added-back).
+Played again under 05f6506, 28 of those went on. In 23 of the 28 all of the few had been wiped, which is [the recorded cost](bugs/masters/removing-a-majority.md#the-few-forgot-that-the-rest-were-added-back).
 One more wait was new, seven times of seven: the leader and one removed worker are wiped together, while the other removed one is off. `keep --force`, as `status` gave it, worked.
 With all voters there, and the leader and those that saved an `add` wiped, c956467 waited three times of three. 05f6506 and a51e9cd released the epoch again each time.
 

@@ -4,12 +4,12 @@ The review of 0.1.0 left some ground out. This is what was tried there, on real 
 
 ## Found
 
-- [A file that was replaced while it was indexed gave a mixture](bug-a-mixture-of-two-versions.md).
-- [Going back to 0.1.0 deleted the job](bug-going-back-deleted-the-job.md).
-- [One failed read ended a sender, or indexing](bug-one-failed-read.md).
-- [A full etcd filled the masters' logs](bug-a-full-etcd-filled-the-logs.md).
+- [A file that was replaced while it was indexed gave a mixture](bugs/corpus/a-mixture-of-two-versions.md).
+- [Going back to 0.1.0 deleted the job](bugs/launches/going-back-deleted-the-job.md).
+- [One failed read ended a sender, or indexing](bugs/corpus/one-failed-read.md).
+- [A full etcd filled the masters' logs](bugs/masters/a-full-etcd-filled-the-logs.md).
 - Under DeepSpeed's ZeRO, an `EpochLoader`'s state from within the job's first accumulation counted its batches as trained on, so a resume gave 88 samples of 96. ZeRO's optimizer holds copies of the weights, which
-  show no gradients. A position now [awaits such an optimizer's first step](bug-batches-fetched-ahead.md): `test_a_position_awaits_the_first_step_of_an_optimizer_on_copies_of_the_weights`.
+  show no gradients. A position now [awaits such an optimizer's first step](bugs/trainers/batches-fetched-ahead.md): `test_a_position_awaits_the_first_step_of_an_optimizer_on_copies_of_the_weights`.
 - A test of a worker's threads failed on a busy machine, since it read their names before one had run and named itself.
 - `make test` failed under Debian 12's Python 3.11.2, whose `tarfile` takes no `filter=`. Five tests would have failed under 3.14, which does not fork by default.
 - docs/upgrades.md said that a job waits while its versions are mixed. A master that keeps a majority evicts the rest after `--evict-after`, as it does any silent worker.
@@ -20,7 +20,7 @@ The review of 0.1.0 left some ground out. This is what was tried there, on real 
 in half of the jobs back and forth again. No epoch had two memberships or a wrong slice, and every job went on. `run` with either version as the head, `status`, `members`, `report`, `up`, workers and the Python client
 refuse the other version in one line, and change nothing. The one poor line is that of 0.1.0's `members` on a newer folder, which speaks of an invalid port. Both versions can share a cache.
 Launches of 0.1.0 that lost power went on under this version with the same slices: on files, rows and under `--corpus-rules`, fixed and elastic, with etcd and with credentials.
-A launch cannot ask [an earlier one](bug-an-earlier-launch-went-on.md) of 0.1.0 whether it still runs, since that noted no masters.
+A launch cannot ask [an earlier one](bugs/launches/an-earlier-launch-went-on.md) of 0.1.0 whether it still runs, since that noted no masters.
 
 **An etcd of three,** under a job with three masters. These are the seconds until three more epochs were released, on a busy machine.
 

@@ -22,7 +22,7 @@ The other tests are gone as such. Their seeds still run, in `seeds_that_once_fai
 
 | what the test was about | what covers it |
 |---|---|
-| waits and fetches at relays, senders and announcers | the scripted tests that [their page](bug-long-waits-in-the-simulation.md) names. The three longest tails share one marked test |
+| waits and fetches at relays, senders and announcers | the scripted tests that [their page](bugs/transports/long-waits-in-the-simulation.md) names. The three longest tails share one marked test |
 | foundings, forged terms, removals of a majority, united drops, guests | `crates/master/tests`: `founding.rs`, `forgeries.rs`, `removing_a_majority.rs`, `united_changes.rs`, `former_members.rs` |
 | handovers, requests that are taken back, late stores, budgets with rounds | the tests of the worker and its cache |
 | late bytes from peers; a takeover's relays; a worker's latest process | unit tests in `accounts.rs`, `relay_transport.rs` and `judge/eviction.rs` |
@@ -36,7 +36,7 @@ The first sweep, of 62,000 new seeds at the offset 210000000, ran beside these c
 | seed | fails in 0.4.0 too | cause |
 |---|---|---|
 | 14210005398 | no | The simulated operator did not follow the new advice at a master whose ledger was blank. |
-| 513460002168 | no | [That advice was wrong](bug-a-standby-voted-over-a-record-that-it-knew.md#a-founding-that-lost-a-race) for a ledger with another run. Fixed. |
+| 513460002168 | no | [That advice was wrong](bugs/masters/a-standby-voted-over-a-record-that-it-knew.md#a-founding-that-lost-a-race) for a ledger with another run. Fixed. |
 | 10210005510 | yes | After a master's own pause, a silent worker counted as live, and so not as awaited, while the ballot went without it. A late quorum passed before `--evict-after`. Fixed: `a_pause_of_the_master_lets_no_late_quorum_pass_without_a_worker_that_is_not_overdue`. |
 | 513460000976 | yes | The first limit. The ledger is wiped, one disk put back, and the job forced. Its history has the same release with other drops, so the worker rightly refuses the lease. The judge compares only releases. |
 | 14220004392 | yes | The first limit. The job is founded twice, and the ledger and two disks go back. A worker gives up the second founding, and the judge compares the numbers of two runs. |

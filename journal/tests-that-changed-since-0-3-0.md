@@ -12,8 +12,8 @@ A developer who had written none of these changes read each one to an existing t
 | `loop_judge.py`, `stop_and_resume.py`, `test_accelerate.program` | Called `set_epoch` after every resume, so resumes without it went unjudged, though most states allow them. | Call it only where the loader would raise. |
 | `needs_operator` of the fault run | Under etcd, a master's lost record excused a missing eviction, though that folder is no ledger. | Strict again. |
 | `stays_down` of the check of promises | In a job of three, one restart excused a missing eviction. Larger jobs are held to more than before. | Strict again. |
-| `test_machines_that_remember_the_same_names_…` | Its new names [are right](bug-outdated-machines-outvoted-a-survivor.md), but it no longer reached the count by membership. | The next test does. |
-| `test_a_card_that_holds_nothing_out_…` | All seven cards lost their equal rows, though [only one needs that](bug-configurations-that-share-rows.md). | Six have them again. |
+| `test_machines_that_remember_the_same_names_…` | Its new names [are right](bugs/launches/outdated-machines-outvoted-a-survivor.md), but it no longer reached the count by membership. | The next test does. |
+| `test_a_card_that_holds_nothing_out_…` | All seven cards lost their equal rows, though [only one needs that](bugs/corpus/configurations-that-share-rows.md). | Six have them again. |
 | `test_with_no_place_for_a_change_…` | No longer asked that the warning names a remedy. | Asks again. |
 | `test_drawn_training.py` | Released epoch 0 first, so no addition came before a first epoch. | Strict again. |
 | `test_no_file_comes_twice_…` | No longer asked for the refusal's exit status. | Asks again. |
@@ -24,17 +24,17 @@ A developer who had written none of these changes read each one to an existing t
 | Tests | Change |
 |---|---|
 | Two on `drop_last` in `test_dataset.py` | The last full batch ends the epoch. A loop that saves there and then reads the rest by hand used to work, and now raises. The changelog says so. |
-| Four in `test_epoch_loader.py`, three programs of `test_loops.py`, one test in `test_accelerate.py`, `torch_trainer.py` | [Owed batches need `set_epoch`](bug-reading-next-epoch-lost-an-epoch.md). The samples expected are the same. |
-| `--force` in `test_elastic.py`, the fault run, `evictions.rs` and `removing_a_majority.rs` | [A plain removal passes only where an eviction would](bug-a-removal-undid-a-confirmed-change.md). |
-| `test_a_newcomer_that_was_removed_leaves_…` | It asserted [the bug](bug-a-reboot-undid-a-removal.md). |
-| The file that keeps its size in `test_run.py` | It asserted [the bug](bug-a-new-job-trained-on-old-bytes.md). |
-| `a_vote_waits_until_its_save_has_succeeded` | It asserted [the bug](bug-a-failed-save-counted-as-a-vote.md). |
-| `test_a_machine_that_cannot_read_its_masters_record_…` | Its fault is a looping link, since [a master now outlives a bad sector](bug-a-bad-sector-kept-a-master-down.md). |
+| Four in `test_epoch_loader.py`, three programs of `test_loops.py`, one test in `test_accelerate.py`, `torch_trainer.py` | [Owed batches need `set_epoch`](bugs/trainers/reading-next-epoch-lost-an-epoch.md). The samples expected are the same. |
+| `--force` in `test_elastic.py`, the fault run, `evictions.rs` and `removing_a_majority.rs` | [A plain removal passes only where an eviction would](bugs/masters/a-removal-undid-a-confirmed-change.md). |
+| `test_a_newcomer_that_was_removed_leaves_…` | It asserted [the bug](bugs/masters/a-reboot-undid-a-removal.md). |
+| The file that keeps its size in `test_run.py` | It asserted [the bug](bugs/corpus/a-new-job-trained-on-old-bytes.md). |
+| `a_vote_waits_until_its_save_has_succeeded` | It asserted [the bug](bugs/masters/a-failed-save-counted-as-a-vote.md). |
+| `test_a_machine_that_cannot_read_its_masters_record_…` | Its fault is a looping link, since [a master now outlives a bad sector](bugs/masters/a-bad-sector-kept-a-master-down.md). |
 | `test_drawn_training.py` | A job with `--manifest` takes no addition before its first release, so that draw gives none. |
 | Two in `test_stored_state.py` | They name the stored `--corpus`, since [another place that is out of sight is unknown](which-job-is-this.md). |
-| `--on-disks-only` in the other tests and rigs | [A change with no place is refused](bug-changes-were-confirmed-with-no-place.md). The flag only lifts that refusal. |
-| `test_a_checkpoint_is_refused_once_…`, `test_an_addition_that_is_repeated_…` | They got their mismatch from [a bug](bug-an-addition-rewrote-released-epochs.md), and now from a second job. |
-| `test_the_samples_of_an_addition_that_was_overruled_…`, `test_between_peers_a_repeated_source_…` | [An exact copy cannot be added](bug-an-addition-doubled-files.md), so the bytes differ. |
+| `--on-disks-only` in the other tests and rigs | [A change with no place is refused](bugs/changes/changes-were-confirmed-with-no-place.md). The flag only lifts that refusal. |
+| `test_a_checkpoint_is_refused_once_…`, `test_an_addition_that_is_repeated_…` | They got their mismatch from [a bug](bugs/changes/an-addition-rewrote-released-epochs.md), and now from a second job. |
+| `test_the_samples_of_an_addition_that_was_overruled_…`, `test_between_peers_a_repeated_source_…` | [An exact copy cannot be added](bugs/changes/an-addition-doubled-files.md), so the bytes differ. |
 | `test_etcd_is_no_place_for_an_unnamed_job_…` | It gives `--etcd-job`. The next test refuses more without. |
 
 ## As strict, or stricter
@@ -84,10 +84,10 @@ Testers who had written none of the changes read them. Those that are not named 
 | `test_a_launch_outlasts_a_slice_that_takes_longer_than_its_timeout_to_read_back` | It pauses its worker for 1 s, so that the whole slice is read back. | As strict. |
 | the fixture `long_job` | It waits until the first epoch's figures are saved. | As strict. |
 | `test_a_shard_is_held_to_the_checksum_beside_it` | `--exclude` no longer waives the check. | Was looser, since every passing case had that flag. The case without it is back. |
-| a stage that filters and rewrites | It passed for a while, by a trial run that [lost a sample](bug-a-trial-run-of-a-stage-lost-a-sample.md). | An expected failure again. |
+| a stage that filters and rewrites | It passed for a while, by a trial run that [lost a sample](bugs/trainers/a-trial-run-of-a-stage-lost-a-sample.md). | An expected failure again. |
 | seed 13442009424 | It takes another course. | It no longer shows anything. |
 | `test_members_that_were_kept_from_long_ago…` | The text names its epoch, until the next begins. | As strict. It keeps its assertion, and has one more. |
 | `test_split_models.py` | It patches a function by its new name. | As strict. |
 | `test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop` | It was an expected failure that asked for an epoch without the mount. It now asks for none until the share is mounted, and then for one without the dropped sample. | As strict on samples. It accepts a wait. |
-| `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | Its fix [starved loaders, and was undone](bug-many-reads-of-repeats-took-the-link.md), with its unit test. | Unchanged, but an expected failure. |
+| `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | Its fix [starved loaders, and was undone](bugs/transports/many-reads-of-repeats-took-the-link.md), with its unit test. | Unchanged, but an expected failure. |
 | the simulation's judges of handovers, evictions and forgetting | [One was wrong, and two excused too much](a-sweep-after-the-new-evictions.md#three-judges-that-changed). | Those two are stricter. That of evictions allows more, and rightly: a worker stores a repeated sample once. |

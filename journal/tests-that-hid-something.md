@@ -32,7 +32,7 @@ The check was skipped between peers with rounds or named sources. With it on, 36
 - The judge ends a period of the peers' bytes at a release, and the record once the slices are whole. With the judge changed to match, most epochs agreed exactly, but not all, and often not the last.
 - The judge was thought to count a block for two owners once. With an assembler for each worker, the record still had more payload than the judge, by up to 5% in the seeds that were read, such as 202,000,000,242.
 
-With both changes, 14 and 42 of the first 300 seeds still failed, so neither was kept. [Both turned out to be off](bug-peer-bytes-were-left-out.md), and are mended.
+With both changes, 14 and 42 of the first 300 seeds still failed, so neither was kept. [Both turned out to be off](bugs/status/peer-bytes-were-left-out.md), and are mended.
 
 ## Seen once, and not again
 

@@ -69,7 +69,7 @@ A buffer that is filled in order and emptied out of order shows in no read. Its 
 
 ## A lone survivor
 
-With no process group, a trainer that comes to an epoch which has begun may be the only one left, or may have restarted beside others. [The earlier fix](bug-a-lone-survivor-kept-its-old-slice.md) guessed the former.
+With no process group, a trainer that comes to an epoch which has begun may be the only one left, or may have restarted beside others. [The earlier fix](bugs/trainers/a-lone-survivor-kept-its-old-slice.md) guessed the former.
 Now it takes the whole epoch only if it is elastic, has loaded a state, and is the only member. It keeps its slice if its process has trained on that. Where it could mean either, it raises, and `members=` settles it.
 Validation follows the slice that the process trains on. A trainer that is not elastic and has no state keeps its slice, as before: it has asked for nothing else.
 

@@ -7,7 +7,7 @@
 The first count named no files. These lists give its totals again. Lines are counted with comments, and without tests.
 
 At 64043b3a there were 2,827: the master's `election`, `quorum`, `roll_call`, `restore`, `roster`, `seals`, `standby`, `other_job`, `admission` and `launch`, the nodes' `voter` and `search`,
-the wire's `election`, etcd's `mirror`, and `master_guess` and `master_callers`. At 716238dc there are 4,036, which is about 100 more than before [the latest fixes](bugs-of-runs-and-launches.md).
+the wire's `election`, etcd's `mirror`, and `master_guess` and `master_callers`. At 716238dc there are 4,036, which is about 100 more than before [the latest fixes](bugs/masters/bugs-of-runs-and-launches.md).
 
 | lines | for | files |
 |---|---|---|
@@ -38,6 +38,6 @@ are work that 0.2.0 did not do.
 
 Later fixes took the count to 4,124. We then read every file for what it says twice, and found 60 lines: a ballot's outcome was kept both in the ballot and beside it, and a record's rank, a master's run
 and the answer to a fetch were each spelled out in several places. The model and the master's tests pass without them. We found no whole rule that could go.
-The least pleasing ones, in `intake`, each answer [a seed that failed](bugs-of-runs-and-launches.md).
+The least pleasing ones, in `intake`, each answer [a seed that failed](bugs/masters/bugs-of-runs-and-launches.md).
 
-The fixes for [forks](making-forks-common.md) and for [a job founded twice](a-job-founded-twice.md) then took it to 4,153. We made no third attempt.
+The fixes for [forks](making-forks-common.md) and for [a job founded twice](bugs/masters/a-job-founded-twice.md) then took it to 4,153. We made no third attempt.

@@ -103,8 +103,8 @@ That includes a second master that takes over after the first has put its stale 
 
 ## Since 0.1.0
 
-Several of the limits above are gone: see [workers that had forgotten](bug-quorums-that-had-forgotten.md), [etcd after a loss](bug-etcd-trusted-after-a-loss.md),
-[removing a majority](bug-removing-a-majority.md) and [one name that voted twice](bug-one-name-voted-twice.md).
+Several of the limits above are gone: see [workers that had forgotten](bugs/masters/quorums-that-had-forgotten.md), [etcd after a loss](bugs/masters/etcd-trusted-after-a-loss.md),
+[removing a majority](bugs/masters/removing-a-majority.md) and [one name that voted twice](bugs/masters/one-name-voted-twice.md).
 
 ## Two unreachable masters kept out a third
 

@@ -17,7 +17,7 @@ For each wait we wrote the rule that would end it, and put that through [the exh
 | With no etcd, one of three is dead and another has restarted. | `FoldersVouchAsEtcdDoes` | Those two confirmed a change, and the head alone was restored. |
 
 No narrower rule can help. In each row the master has the same ledger and gets the same answers as in the harmless case, so it must do the same in both.
-The model has one run, so for the second row it shows only what the worker's own run suffers. Which of two runs is the lost one, [only the operator knows](a-job-founded-twice.md#what-we-did-not-do).
+The model has one run, so for the second row it shows only what the worker's own run suffers. Which of two runs is the lost one, [only the operator knows](bugs/masters/a-job-founded-twice.md#what-we-did-not-do).
 
 ## The wait that ended
 

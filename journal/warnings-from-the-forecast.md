@@ -38,5 +38,5 @@ a rare bad epoch. None of the 51 large jobs over half was missed. The last row m
 - A test held that 12 workers with samples of 150 B need a warning on disks of 2.7 slices. That was a false alarm: `reshuffle bench --workers 12
   --samples 1200 --sample-size 150 --disk 40500 --epochs 20` sends 0.28 of uncoded at worst. The test now uses a job that does go over.
 
-**What is left.** The copy knows only the mean size of each run, so it overlooked padding among rows that compress unevenly, [until it was given their bounds](bug-no-warning-of-padded-rows.md). And the warning of huge samples no
+**What is left.** The copy knows only the mean size of each run, so it overlooked padding among rows that compress unevenly, [until it was given their bounds](bugs/forecasts/no-warning-of-padded-rows.md). And the warning of huge samples no
 longer comes where only a jump would suffer from them.

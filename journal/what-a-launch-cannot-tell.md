@@ -13,7 +13,7 @@ It failed with `--replace` on the line too, so that flag is no safe sign. The tw
 ## A job of 0.3.0 with an excluded validation shard, on new disks
 
 A requeued unnamed job and a new one have the same line, cache and empty disks. Only the command sees the checkpoint.
-**Tried:** letting the cached manifest stand. The checkpoint then loads, but a new job gets that very manifest, and [validates on the excluded shard](bug-checks-that-were-skipped.md). A refusal is the lesser harm. Indexing now names the manifest that it set aside.
+**Tried:** letting the cached manifest stand. The checkpoint then loads, but a new job gets that very manifest, and [validates on the excluded shard](bugs/corpus/checks-that-were-skipped.md). A refusal is the lesser harm. Indexing now names the manifest that it set aside.
 
 ## A lost worker that cannot be evicted
 
@@ -22,7 +22,7 @@ There the machine is not lost: it has moved behind a cut to a new launch, which 
 
 ## A launcher that a program starts
 
-**Tried:** [reading the script](bug-a-script-hid-the-launcher.md), which refused right ones and was taken out. Whether any program will start a launcher on several machines is as undecidable as whether it halts, and the command cannot be run before its job exists.
+**Tried:** [reading the script](bugs/launches/a-script-hid-the-launcher.md), which refused right ones and was taken out. Whether any program will start a launcher on several machines is as undecidable as whether it halts, and the command cannot be run before its job exists.
 To refuse every unknown command would refuse `python train.py`. The dataset is the first to know, and raises before any sample is read.
 
 ## A folder that anybody may rename
@@ -36,5 +36,5 @@ A real pod's volume is a mount point, but so is a disk that a machine's users sh
 |---|---|---|
 | A wiped master of an unnamed job, whose corpus has grown and whose manifest it lacks | A new job on the grown corpus, among the last job's workers, which would train on the old samples | The same flags, blank folder and callers. `--job` or `--manifest` tells. |
 | All-new machines, and an `--exclude` whose file is gone | A new job with a mistyped glob, which would train on what was to be left out | Empty folders, and a glob that matches nothing. `--manifest` or etcd tells. |
-| An elastic launch with a minority of the last members, the rest being dead | The same, the rest training behind a cut | Silence. [To count a machine that called and was lost](bug-machines-without-a-vote-ruled-a-launch-out.md) was tried, and split a job. |
-| A grown corpus in which [all three times](bug-one-time-of-a-file-misled.md) mislead, and a lost manifest | A corpus in which one of the job's files was replaced | A count and a digest that the oldest files do not give. Only a search of the subsets could tell: for 10 new files among 1,000, over 10^23. |
+| An elastic launch with a minority of the last members, the rest being dead | The same, the rest training behind a cut | Silence. [To count a machine that called and was lost](bugs/launches/machines-without-a-vote-ruled-a-launch-out.md) was tried, and split a job. |
+| A grown corpus in which [all three times](bugs/changes/one-time-of-a-file-misled.md) mislead, and a lost manifest | A corpus in which one of the job's files was replaced | A count and a digest that the oldest files do not give. Only a search of the subsets could tell: for 10 new files among 1,000, over 10^23. |

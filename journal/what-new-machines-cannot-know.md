@@ -15,4 +15,4 @@ To wait for an operator instead would stop every first launch too, which has the
 ## A process that asks again while no master answers
 
 A worker hears from no master. In one history the master is down, and a trainer that runs is promised to read on. In the other the worker is cut off, and the rest have confirmed a drop, which must pass while a worker is down.
-To wait breaks the first promise, and to answer gives the dropped samples. [We answer](bug-a-cut-off-worker-served-dropped-samples.md) only a process that holds that very slice, and so can read them anyway.
+To wait breaks the first promise, and to answer gives the dropped samples. [We answer](bugs/security/a-cut-off-worker-served-dropped-samples.md) only a process that holds that very slice, and so can read them anyway.

@@ -10,7 +10,7 @@ Release builds of 0.3.0 and of 5a15d16e took turns on an idle machine with 32 co
 Neither difference is outside the range of 0.3.0.
 The scaled job, `--workers 240 --samples 57600 --sample-size 125000 --epochs 3`, sent 1.14 GB an epoch at both 0.3.0 and 54b33e9d. Its gain was 6.306 in three runs before, and 6.305 to 6.306 after.
 
-After [long keys were packed](bug-long-keys-took-the-spare.md), by the same method:
+After [long keys were packed](bugs/workers/long-keys-took-the-spare.md), by the same method:
 
 | `reshuffle bench --epochs 3` | 0.3.0 | 47e25bb5 | gain, both |
 |---|---|---|---|

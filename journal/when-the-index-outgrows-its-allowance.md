@@ -66,7 +66,7 @@ which had been acknowledged. It was taken out too.
 the budget is the larger of two slices, and the outgoing one has gone. It runs once trainers have left their slice, if the index is within about 128 KiB and an epoch's cuts of its allowance, and the spare is under a sixteenth of the budget.
 A file that has given that room to the index first takes it back, or no repack would ever come.
 
-**What it cost.** In such an epoch, trainers wait while the slice is rewritten, with a sync each time that the free room has been used: 40 to 600 for 4,000 samples. [At first it could be thousands](bug-a-repack-of-thousands-of-syncs.md). With keys of 20 bytes that was one epoch in 16, and with keys of 60 every second.
+**What it cost.** In such an epoch, trainers wait while the slice is rewritten, with a sync each time that the free room has been used: 40 to 600 for 4,000 samples. [At first it could be thousands](bugs/workers/a-repack-of-thousands-of-syncs.md). With keys of 20 bytes that was one epoch in 16, and with keys of 60 every second.
 The link bytes are as before.
 
 **Tests.** `test_with_no_spare_the_index_keeps_to_its_allowance` in `tests/test_own_spare.py`, `a_disk_with_no_spare_stays_within_its_budget_and_allowance`, and `crates/store/tests/repack.rs`.

@@ -48,7 +48,7 @@ One run each, in seconds:
 | four links, and reading back 256 KiB at a time | 3.77 | 1.15 |
 
 The second row was kept; its two changes were not timed apart. As kept, the relay rechecks at every acknowledgement, and only with up to 64 workers, since a check passes over all of them.
-The longer queues took the relay from 71 to 150 MB (*busy*), which [its test](bug-blocks-outside-the-backlog.md) does not allow. More links help only a first epoch, as `--senders` and `--relays` do already.
+The longer queues took the relay from 71 to 150 MB (*busy*), which [its test](bugs/workers/blocks-outside-the-backlog.md) does not allow. More links help only a first epoch, as `--senders` and `--relays` do already.
 
 ## A link does not stop at 6 Gbit/s
 

@@ -22,7 +22,7 @@ Disks are empty, and samples may be random bytes. So each must cross the link on
 
 At a release, a worker holds a slice and a spare of 2. If it is next dealt a sample of H slices, at least H - 3 must reach it, however they are coded. Uncoded delivery sends under K slices to K workers. So from H = K / 2 + 3 on, no scheme keeps both the half and the budget.
 
-That rules out the promise for all corpora. It does not cover the tests' jobs, whose largest samples weigh 3 slices of 16 and 0.9 of 6. [Four fixes](bug-heavy-tails-over-half.md#what-is-left) were tried on those, and failed.
+That rules out the promise for all corpora. It does not cover the tests' jobs, whose largest samples weigh 3 slices of 16 and 0.9 of 6. [Four fixes](bugs/forecasts/heavy-tails-over-half.md#what-is-left) were tried on those, and failed.
 
 Under `grid`, six samples of 1.85 slices hold 69% of the bytes, and a spare has room for one. Two fixes were tried in the worker's policy, and measured by the forecast over 12 epochs:
 
@@ -36,7 +36,7 @@ Neither keeps the half in every epoch. The first also passed the four epochs tha
 
 ## Rows of a few bytes
 
-Half allows a ring six rows, of which its packets take two. Its hash takes 32 bytes, so rows under 8 bytes cannot keep the half, and with ids, sizes and keys [rows under 13](bug-tiny-rows-over-half.md).
+Half allows a ring six rows, of which its packets take two. Its hash takes 32 bytes, so rows under 8 bytes cannot keep the half, and with ids, sizes and keys [rows under 13](bugs/forecasts/tiny-rows-over-half.md).
 The test's rows of 16 lie above that floor: addresses and frames take them 4% over. Smaller ones would move the line by a few bytes, and not remove it.
 
 ## `structured`

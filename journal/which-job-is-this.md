@@ -23,4 +23,4 @@ A machine that missed a `--new-job` must still rejoin. A list of job ids would n
 - **A new unnamed job that is started by hand over an earlier one's folders, or beside its master.** Its empty master has the same flags and sends the same messages as the replacement of a lost master, and its empty worker the same as a wiped one. The promises require both replacements to be taken in, so [no rule can turn the new job away](a-new-job-with-no-name.md). `--job` tells them apart.
 - **A wiped unnamed master whose corpus has grown** is just like a new job on the larger corpus. It stays refused until it is given the manifest.
 - **A manifest that the files' times do not lead to.** The digest can confirm a subset of the files but cannot find it. The job is unknown, and the error names the file to give.
-- **A launch that is cut off** looks like one whose machines have lost power, with or without etcd. With etcd its command is now [fenced](bug-a-cut-off-launch-overwrote-checkpoints.md). Without, it may still write a checkpoint. A marker beside `--manifest` would help there, and has not been tried.
+- **A launch that is cut off** looks like one whose machines have lost power, with or without etcd. With etcd its command is now [fenced](bugs/launches/a-cut-off-launch-overwrote-checkpoints.md). Without, it may still write a checkpoint. A marker beside `--manifest` would help there, and has not been tried.

@@ -1,6 +1,6 @@
 # Workers that return one by one
 
-A mixture that is [resumed on new disks under its old master](bug-repeats-crossed-the-link-many-times.md) costs 1.1 to 1.25 passes.
+A mixture that is [resumed on new disks under its old master](bugs/transports/repeats-crossed-the-link-many-times.md) costs 1.1 to 1.25 passes.
 
 **Cause.** The master begins afresh once most workers are back with other disks. By then, each of those has asked for what its coming slice lacks: five of eight had asked for 0.57 passes.
 The new stream brings the same samples, but the fetches are not taken back. Senders answer them beside it, so they show in that epoch and the next two.

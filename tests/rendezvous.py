@@ -2,7 +2,8 @@
 
 Torchrun takes an agent for dead once its heartbeat is old by the wall clock, and that agent never beats
 again. If this befalls all of them, as when the machine is paused, they never see a newcomer. So tests let no
-heartbeat expire but that of an agent which they have killed. See journal/bug-torchrun-forgets-its-agents.md.
+heartbeat expire but that of an agent which they have killed. See
+journal/bugs/launches/torchrun-forgets-its-agents.md.
 
     rendezvous.py PORT PID...    calls `expire`, for a store in another network namespace
 """

@@ -13,10 +13,10 @@ from pages import ROOT, code_blocks, paste, tokens
 
 PAGES = sorted(
     page
-    for folder in ("", "docs", "journal", "benchmarks/*")
+    for folder in ("", "docs", "journal/**", "benchmarks/*")
     for page in ROOT.glob(os.path.join(folder, "*.md"))
 )
-GUIDES = [page for page in PAGES if page.parent.name != "journal"]
+GUIDES = [page for page in PAGES if not page.is_relative_to(ROOT / "journal")]
 
 
 def links(page):
@@ -86,10 +86,12 @@ def test_every_link_leads_somewhere():
     assert not broken, "\n".join(broken)
 
 
-@pytest.mark.parametrize("folder", ["docs", "journal"])
-def test_the_index_names_every_page(folder):
+@pytest.mark.parametrize(
+    ("folder", "pages"), [("docs", "*.md"), ("journal", "*.md"), ("journal/bugs", "**/*.md")]
+)
+def test_the_index_names_every_page(folder, pages):
     index = ROOT / folder / "README.md"
-    missing = set(index.parent.glob("*.md")) - {index} - {file for file, _ in links(index)}
+    missing = set(index.parent.glob(pages)) - {index} - {file for file, _ in links(index)}
     assert not missing, f"give each a line in {index}"
 
 

@@ -27,7 +27,7 @@ use crate::{error::ClientError, holdings, wait::OnWait};
 /// The number of a user whose worker is trusted wherever it listens.
 // Lets trainers use another user's worker in a place like /tmp; the gain was not measured. Unset, since a
 // planted socket looks just the same. Set it if that worker is really yours, as `reshuffle run` does. See
-// journal/bug-planted-folders.md.
+// journal/bugs/security/planted-folders.md.
 const WORKER_USER: &str = "RESHUFFLE_WORKER_USER";
 /// The longest that any system call blocks, which is what keeps Ctrl-C and timeouts prompt.
 const TICK: Duration = Duration::from_millis(50);

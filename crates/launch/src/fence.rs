@@ -2,7 +2,7 @@
 //!
 //! A launch that is cut off looks like one whose machines have lost power. So a command runs only under a *permit*,
 //! which its machine renews by finding that no later launch has taken the job over. A later launch's commands start
-//! once all such permits have run out. See journal/bug-a-cut-off-launch-overwrote-checkpoints.md.
+//! once all such permits have run out. See journal/bugs/launches/a-cut-off-launch-overwrote-checkpoints.md.
 
 use std::{
     sync::mpsc::{self, Receiver, SyncSender},

@@ -50,13 +50,13 @@ pub struct LaunchFlags {
     /// If the corpus or the settings are not those that the job began with, delete that job and begin anew
     // Saves clearing the folders by hand; the gain was not measured. Off, since a file that vanished would
     // delete the job: one went on with 483 of 883 rows. Turn it on when the corpus is meant to have changed.
-    // See journal/bug-run-deleted-a-job-unasked.md.
+    // See journal/bugs/launches/run-deleted-a-job-unasked.md.
     #[arg(long)]
     pub new_job: bool,
     /// If an earlier launch of this job still runs, stop it [default: wait for it to end]
     // Saves the wait for an earlier launch; the gain was not measured. Off, since it ends a launch that may
     // be sound, and behind a cut both go on until that heals. Turn it on once you know that the earlier one
-    // is dead or unwanted. See journal/bug-an-earlier-launch-went-on.md.
+    // is dead or unwanted. See journal/bugs/launches/an-earlier-launch-went-on.md.
     #[arg(long)]
     pub replace: bool,
     /// The workers' names, for a job that resumes on machines that are all new [default: as the machines or etcd
@@ -81,7 +81,7 @@ pub struct LaunchFlags {
     // With standbys the job outlives its master's machine: with three, the next epoch was read 4.2 s after
     // the head lost power, at --evict-after 2s (journal/one-line-on-every-machine.md). Off, since such a
     // launch may go on behind a cut, so a later one must rule it out or wait. Ask for more if that machine
-    // may not come back. See journal/bug-an-earlier-launch-went-on.md.
+    // may not come back. See journal/bugs/launches/an-earlier-launch-went-on.md.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub masters: u8,
     /// The interface for multicast and peers [default: the one over which the master is reached]

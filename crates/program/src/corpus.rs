@@ -54,7 +54,7 @@ pub struct SelectionFlags {
     /// Train on files and folders that match, though they are named like held-out or hidden ones; may be repeated
     // Admits files that are refused or skipped for their names; the gain was not measured. Off, since
     // held-out data would be trained on unnoticed. Give it where such a name misleads. See
-    // journal/bug-held-out-data-was-trained-on.md.
+    // journal/bugs/corpus/held-out-data-was-trained-on.md.
     #[arg(long, value_name = "GLOB")]
     train_on: Vec<String>,
     /// Accept a corpus that lacks some of its numbered or listed shards, such as a part downloaded on purpose

@@ -59,7 +59,8 @@ pub struct JobFlags {
     /// Take a --spare that the disks cannot hold, as for a job that began with it elsewhere
     // Lets a job keep its slices, which the spare fixes, on smaller disks; the gain was not measured. Off,
     // since a new job that is refused would cost over half of uncoded, where a spare that fits would not.
-    // Turn it on for a job that began on other machines. See journal/bug-a-spare-above-the-disk.md.
+    // Turn it on for a job that began on other machines. See
+    // journal/bugs/forecasts/a-spare-above-the-disk.md.
     #[arg(long)]
     #[serde(skip)]
     pub keep_spare: bool,
@@ -416,8 +417,8 @@ pub struct WorkerFlags {
     /// Instead of --disk: hold its slice, whatever its size in each epoch, plus so many slices
     // Gives one worker a budget that follows its slice as members come and go; the gain was not measured.
     // Off, since a worker with less than the job's spare is sent more plain. Set it where disks are unlike.
-    // No journal entry is about it (see docs/sizing.md), but journal/bug-a-spare-above-the-disk.md has what a
-    // small disk costs.
+    // No journal entry is about it (see docs/sizing.md), but journal/bugs/forecasts/a-spare-above-the-disk.md
+    // has what a small disk costs.
     #[arg(long, value_name = "SLICES", value_parser = spare, allow_negative_numbers = true)]
     #[arg(conflicts_with = "disk")]
     own_spare: Option<f64>,

@@ -19,8 +19,8 @@ pub struct SecurityFlags {
     /// Go beyond loopback without credentials: anyone who can reach the job can read and change it
     // Saves making credentials, and TLS: 30 machines under peers had a period of 6.8 s without it and 7.2
     // with (docs/benchmarks.md). Off, since anybody could then read the corpus or forge samples. Turn it on
-    // only if you trust the network and all its users. See journal/bug-other-users-on-loopback.md, and
-    // journal/tls-under-the-poll-loop.md for TLS's cost.
+    // only if you trust the network and all its users. See journal/bugs/security/other-users-on-loopback.md,
+    // and journal/tls-under-the-poll-loop.md for TLS's cost.
     #[arg(long, conflicts_with = "credentials", help_heading = "Security")]
     insecure: bool,
 }

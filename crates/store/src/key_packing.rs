@@ -1,5 +1,5 @@
 //! Long keys lie in the index in a fixed prefix code, which takes about a third off a path. So each record still stands alone.
-//! See journal/bug-long-keys-took-the-spare.md.
+//! See journal/bugs/workers/long-keys-took-the-spare.md.
 
 use std::{iter::repeat_n, sync::LazyLock};
 

@@ -1,6 +1,6 @@
 """The training data for anything but training.
 
-See journal/bug-lightning-evaluated-on-the-training-loader.md.
+See journal/bugs/trainers/lightning-evaluated-on-the-training-loader.md.
 """
 
 import copy

@@ -2,7 +2,7 @@
 
 Its draws would otherwise move a reader's global generators, and not those of the rest of its replica.
 And since such ranks are seeded alike, all readers would draw the same numbers.
-See journal/bug-a-replicas-generators-drifted-apart.md.
+See journal/bugs/trainers/a-replicas-generators-drifted-apart.md.
 """
 
 import hashlib

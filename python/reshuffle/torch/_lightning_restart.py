@@ -1,7 +1,7 @@
 """Lets a Lightning Trainer with `max_steps` resume a bare `EpochLoader` between two epochs.
 
 Such a Trainer keeps the count of batches of the epoch that is over. It names the next epoch, takes one batch
-of it or none, and names the one after. See journal/bug-lightning-was-given-an-epoch-loader.md.
+of it or none, and names the one after. See journal/bugs/trainers/lightning-was-given-an-epoch-loader.md.
 """
 
 from typing import Any

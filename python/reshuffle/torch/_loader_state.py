@@ -2,7 +2,7 @@
 
 A wrapper may hide the dataset's own state from that loader. The note goes in a field that the loader saves,
 restores and clears at each pass, but uses only for iterable datasets.
-See journal/bug-a-wrappers-count-on-other-ranks.md.
+See journal/bugs/trainers/a-wrappers-count-on-other-ranks.md.
 """
 
 import json

@@ -4,7 +4,7 @@ threads of each machine read at once.
 That is as many reads as 8 ranks with 4 loader processes make. S18: an early start has the same link
 bytes; S55; CHANGELOG.md: it "costs one pass". Cause: every 1.5 s, each worker fetches all
 of its awaited repeats from the sender, whatever the link's rate. See
-journal/bug-many-reads-of-repeats-took-the-link.md. Control: no early start.
+journal/bugs/transports/many-reads-of-repeats-took-the-link.md. Control: no early start.
 """
 
 from concurrent.futures import ThreadPoolExecutor

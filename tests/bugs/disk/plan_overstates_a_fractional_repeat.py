@@ -1,7 +1,7 @@
 """`plan` overstates a large job with a fractional `--repeat` and no spare by about 10%.
 
 Cause: the job is too large for its disks to be followed, and `share_that_moves` knows only roughly what they hold
-already. See journal/bug-plan-overstated-rounds-and-repeats.md. Control: no repeats.
+already. See journal/bugs/forecasts/plan-overstated-rounds-and-repeats.md. Control: no repeats.
 """
 
 import json

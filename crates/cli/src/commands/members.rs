@@ -22,7 +22,7 @@ pub struct Args {
     /// Go on without the workers and masters that do not answer. They must be stopped, or the job may go on twice
     // Ends a wait for nodes that will never answer; the gain was not measured. Off, since a node that is only
     // cut off looks dead too, and the job would split. Turn it on when `status` asks for it and you know that
-    // they are stopped. See journal/bug-removing-a-majority.md.
+    // they are stopped. See journal/bugs/masters/removing-a-majority.md.
     #[arg(long)]
     force: bool,
 }

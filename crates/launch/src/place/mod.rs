@@ -55,7 +55,7 @@ pub struct PlaceFlags {
     /// How many machines run this line, as torchrun's --nnodes
     // With MIN:MAX a launch goes on as machines come and go; the gain was not measured apart from that of an
     // elastic dataset (journal/elastic-resume.md). Off, since such a launch may go on behind a cut. Give it
-    // if the trainers are elastic. See journal/bug-an-earlier-launch-went-on.md.
+    // if the trainers are elastic. See journal/bugs/launches/an-earlier-launch-went-on.md.
     #[arg(long, value_name = "N|MIN:MAX")]
     machines: Option<MachineCount>,
     /// Which of them this is. Machine 0 is the head

@@ -2,7 +2,7 @@
 //!
 //! A few of them can make one lane outweigh the others, and so take its epoch over half of uncoded delivery. Among few
 //! workers the layout leaves room, since it often gives one worker the same sample twice. So all soon have the heaviest,
-//! which then never cross the link again. See journal/bug-heavy-tails-over-half.md.
+//! which then never cross the link again. See journal/bugs/forecasts/heavy-tails-over-half.md.
 
 use super::{entry::Place, plan::DiskPlan};
 

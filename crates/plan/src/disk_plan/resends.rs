@@ -2,7 +2,7 @@
 //!
 //! Each copy that it gave up would come plain, to it alone, in the epoch in which it is due. Instead every sample has
 //! a turn to be *resent*, once in a few epochs, to all who lack it and need it before its next turn. Copies that such
-//! a turn can bring back go first. See journal/bug-a-spare-above-the-disk.md.
+//! a turn can bring back go first. See journal/bugs/forecasts/a-spare-above-the-disk.md.
 
 use super::{entry::Place, plan::DiskPlan};
 use crate::{

@@ -3,7 +3,8 @@
 //! Such a group takes the room of what it brings with its first stripe, and needs its side information until its last.
 //! Senders encode many at once, so a disk that had room for them only in turn would lose samples by chance. A worker
 //! therefore does without some side information from the start. That costs its group one more packet, which all who
-//! lack share, so all begin with the stream's last groups. See journal/bug-a-forecast-for-large-samples.md.
+//! lack share, so all begin with the stream's last groups. See
+//! journal/bugs/forecasts/a-forecast-for-large-samples.md.
 
 use std::collections::VecDeque;
 

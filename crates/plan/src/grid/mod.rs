@@ -177,7 +177,8 @@ impl Grid {
     }
 
     /// Whether each round of the epoch is the samples of equally many steps, and not whole rows. That is so where a row
-    /// or so of each source would be too much for the disks. See journal/bug-rounds-that-did-not-fit.md.
+    /// or so of each source would be too much for the disks. See
+    /// journal/bugs/workers/rounds-that-did-not-fit.md.
     pub fn has_rounds_of_steps(&self, epoch: Epoch) -> bool {
         let begun = || self.lots.iter().filter(|lot| lot.content().passes_in(epoch) > 0.0);
         let first_source = begun().next().map(|lot| lot.content().source);

@@ -31,7 +31,7 @@ pub struct FollowerFlags {
     // A stranger on a dead master's port then cannot stop a node that starts; the gain was not measured. Off,
     // so that wrong credentials are an error and not a warning each minute. Turn it on under a supervisor
     // that takes that exit as final, as the systemd units do. See
-    // journal/bug-stranger-stopped-a-restarted-node.md.
+    // journal/bugs/security/stranger-stopped-a-restarted-node.md.
     #[arg(long)]
     pub keep_trying: bool,
     #[command(flatten)]

@@ -1,6 +1,6 @@
 """Checks the resume of a Lightning Trainer that was given an `EpochLoader` and no data module of ours.
 
-See journal/bug-lightning-was-given-an-epoch-loader.md.
+See journal/bugs/trainers/lightning-was-given-an-epoch-loader.md.
 """
 
 from typing import Any

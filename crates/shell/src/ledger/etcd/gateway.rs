@@ -62,8 +62,8 @@ impl Gateway {
     pub fn new(members: Vec<String>) -> Result<Self, String> {
         // A login and certificates keep strangers from the job's record; neither gain nor cost was measured.
         // Off, since they must match how etcd was set up. Set them if it asks for them. No journal entry
-        // weighs that (see docs/standby-masters.md); journal/bug-secrets-in-the-clear.md has when they mean
-        // TLS.
+        // weighs that (see docs/standby-masters.md); journal/bugs/security/secrets-in-the-clear.md has when
+        // they mean TLS.
         let login = env::var("ETCDCTL_USER").ok().map(|user| {
             let apart = env::var("ETCDCTL_PASSWORD").ok().filter(|it| !it.is_empty());
             let both = apart.as_deref().map(|password| (&*user, password)).or(user.split_once(':'));

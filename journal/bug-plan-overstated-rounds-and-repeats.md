@@ -1,29 +1,0 @@
-# `plan` overstated rounds and repeats
-
-**Found by** a tester of the disks, and [the developer of the forecast for small disks](bug-plan-overstated-small-disks.md).
-
-**Cause.** Sums over bands do not know what a disk holds. They guess what a small one has given up, and how much of a repeated source any disk has already.
-
-**Fix.** The disks are followed through each leg of each epoch, by the worker's own policy. We had thought that this needs a model of the trainers, and it nearly does not. Below is `plan` over what 8 real workers were sent.
-
-| job | before | after |
-|---|---|---|
-| three sources, repeated 1.2, 3 and 1 times, spare 0.1 | 1.10 | 1.00 |
-| `--repeat` 1.2, spare 0.1 | 1.13 | 1.01 |
-| `--repeat` 1.5, a disk of 1.7 slices | 1.88 | 0.99 |
-| 2 rounds, 1.25 slices | 1.15 | 1.01 |
-| 8 rounds, 1.5 slices | 0.90 | 1.01 |
-
-Of 60 drawn jobs, the forecast changed in 31. Over `bench`, those were at 0.85 to 6.4. Now 27 are within 2%, and the others at 0.93 to 1.04.
-
-**Cost.** Time. At the limit below, a debug build on a busy machine took 13 s in place of 2, and with `--target-period` 36 in place of 5. Warnings, and so a job's start, still use the sums.
-
-**What is left.**
-
-- Samples times legs, over all planned epochs, may not pass a million. With three million, `plan` took 100 CPU seconds for 1,000 workers, and real corpora are far beyond either. At 104,000 samples, a small disk is overstated by 44%.
-  A `--repeat` of 1.2 or 1.5 is by 7 to 10% with no spare, and was right in two jobs with a spare of 0.1 and 0.3.
-- In rounds on a small disk, the bytes depend on the trainers. One job sent 7.6 MB an epoch if each sample was discarded as it was read, whether quickly or slowly. With `bench`, which reads several batches at once, it sent 8.1 to 8.4.
-  No one figure is within 2% of both. `plan` gives the first.
-- Three small jobs in rounds under multicast sent 7% more than `plan` says, also with their disks followed. Why was not traced.
-
-**Tests.** `test_plan_holds_for_a_fractional_repeat`, `test_plan_holds_on_small_disks_if_each_sample_is_discarded_at_once`.
