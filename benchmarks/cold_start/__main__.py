@@ -70,6 +70,10 @@ def indexed_bytes(head: Machine) -> int | None:
     return indexing["bytes"] if indexing.get("stage") == "hashing" else None
 
 
+def threads_of_the_host() -> int:
+    return int(Path("/proc/loadavg").read_text().split()[3].split("/")[1])
+
+
 class Bench:
     def __init__(self, args: argparse.Namespace) -> None:
         self.args, self.root = args, args.scratch
@@ -160,10 +164,12 @@ class Bench:
                 command = [*it.inside, *self.command(loader, rank, it.disk)]
                 processes.append(enter(running(command, env=env, stdout=log, stderr=log)))
             shown_at: dict[int | None, list[float]] = {}
+            most_threads = 0
             while None in (codes := [process.poll() for process in processes]) or any(codes):
                 if any(codes) or time.time() > began + args.timeout_s:
                     logs = [(self.root / f"{rank}.log").read_text()[-2000:] for rank in ranks]
                     sys.exit("\n".join([*logs, f"{loader} did not finish; its exit codes are {codes}"]))
+                most_threads = max(most_threads, threads_of_the_host())
                 if args.watch and loader in OURS:
                     shown_at.setdefault(indexed_bytes(machines[0]), []).append(time.time())
                 time.sleep(0.2)
@@ -184,6 +190,7 @@ class Bench:
             "idle_s": ends[0] - args.train_s,
             "last_epoch_s": ends[-1],
             "still_s": max((at[-1] - at[0] for it, at in shown_at.items() if it is not None), default=0),
+            "most_threads": most_threads,
             "passes": store["bytes"] / corpus_bytes,
             "requests_per_mb": store["requests"] / corpus_bytes * 1e6,
         }
