@@ -27,10 +27,10 @@ use crate::{
 };
 
 const MOST_LINKS_TO_A_SENDER: usize = 32;
-/// The limit over all senders, since each link takes a thread here and three there.
-const MOST_LINKS: usize = 512;
-/// A holder has so many files under way however many senders there are, so that its port never waits for one request.
-const LEAST_LINKS_TO_A_SENDER: usize = 8;
+/// The limit over all senders of a store. Each link takes a thread here and two there, and containers allow a few thousand.
+const MOST_LINKS: usize = 256;
+/// With fewer, one large file in each request would leave the holder nothing else to do.
+const LEAST_LINKS_TO_A_SENDER: usize = 4;
 const SMALL_FILES_A_REQUEST: usize = 64;
 /// A holder that was lost so often is not asked again, even if it is back.
 const MOST_LOSSES: u32 = 3;
@@ -110,16 +110,27 @@ impl Gathering<'_> {
         has_failed: &OnceLock<()>,
     ) -> Result<Vec<Outcome>, CorpusError> {
         let (selection, mut outcomes) = ((self.context)(&files[0]).selection, Vec::new());
-        let links =
-            (MOST_LINKS / self.sharing.senders.len()).clamp(LEAST_LINKS_TO_A_SENDER, MOST_LINKS_TO_A_SENDER);
+        let most_links = match self.source.remote() {
+            Some(_) => (MOST_LINKS / self.sharing.senders.len()).max(LEAST_LINKS_TO_A_SENDER),
+            None => usize::MAX,
+        };
         for (threads, files) in passes(self.source, files, selection) {
-            let are_small = |a: &File, b: &File| a.stamp.bytes.max(b.stamp.bytes) <= SMALL_FILE_BYTES;
-            let batches = files.chunk_by(are_small).flat_map(|run| run.chunks(SMALL_FILES_A_REQUEST));
+            // Fewer links carry more files each, so that the holder reads as many at once.
+            let files_at_once = threads.min(MOST_LINKS_TO_A_SENDER);
+            let links = files_at_once.min(most_links);
+            let is_small = |file: &File| file.stamp.bytes <= SMALL_FILE_BYTES;
+            let batches = files.chunk_by(|a, b| is_small(a) == is_small(b)).flat_map(|run| {
+                run.chunks(if is_small(&run[0]) {
+                    SMALL_FILES_A_REQUEST
+                } else {
+                    files_at_once.div_ceil(links)
+                })
+            });
             let gather = |batch| match has_failed.get() {
                 None => self.gather_batch(holder, peer, batch).inspect_err(|_| _ = has_failed.set(())),
                 Some(()) => Ok(Vec::new()),
             };
-            outcomes.extend(on_threads(threads.min(links), batches.collect(), gather)?.into_iter().flatten());
+            outcomes.extend(on_threads(links, batches.collect(), gather)?.into_iter().flatten());
         }
         Ok(outcomes)
     }

@@ -69,6 +69,8 @@ struct Slot {
     part: Mutex<Option<IndexedFile>>,
     /// How much of the file has been read for it, at whoever's request.
     read_bytes: AtomicU64,
+    /// Some request has a thread for it.
+    is_claimed: AtomicBool,
 }
 
 /// Each with its samples in the bench's log. `None` for one that is declined.
@@ -185,11 +187,22 @@ impl PartMaker {
     ) -> Result<(Arc<Bench>, Parts), CorpusError> {
         let bench = self.bench_for(method)?;
         let threads = bench.source.remote().map_or(1, |_| SMALL_OBJECTS_AT_ONCE);
-        let make = |(number, task)| self.make(&bench, method, room, task).map(|part| (number, part));
-        let mut parts =
-            self.activity.during(|| on_threads(threads, tasks.iter().enumerate().collect(), make))?;
-        parts.sort_by_key(|(number, _)| *number);
-        Ok((bench, parts.into_iter().map(|(_, part)| part).collect()))
+        let slot_of = |task| bench.made.lock().unwrap().entry(hash_of(task)).or_default().clone();
+        let all = Vec::from_iter(tasks.iter().map(|task| (slot_of(task), task)));
+        let make = |(slot, task): &(Arc<Slot>, &Task)| self.make(&bench, method, room, slot, task);
+        // Every sender asks for the same parts. The first request gets threads for them, and the others only wait.
+        let claimed = Vec::from_iter(all.iter().filter(|(slot, _)| !slot.is_claimed.swap(true, Relaxed)));
+        let parts = self.activity.during(|| {
+            match claimed[..] {
+                [only] => make(only).map(drop)?,
+                _ => on_threads(threads, claimed.clone(), make).map(drop)?,
+            }
+            all.iter().map(make).collect::<Result<Parts, _>>()
+        });
+        if parts.is_err() {
+            claimed.iter().for_each(|(slot, _)| slot.is_claimed.store(false, Relaxed));
+        }
+        Ok((bench, parts?))
     }
 
     fn bench_for(&self, method: &Method) -> Result<Arc<Bench>, CorpusError> {
@@ -222,10 +235,9 @@ impl PartMaker {
         bench: &Bench,
         method: &Method,
         room: Option<u64>,
+        Slot { part, read_bytes, .. }: &Slot,
         task: &Task,
     ) -> Result<Option<IndexedFile>, CorpusError> {
-        let slot = bench.made.lock().unwrap().entry(hash_of(task)).or_default().clone();
-        let Slot { part, read_bytes } = &*slot;
         let (mut slot, Task { file, .. }, source) = (part.lock().unwrap(), task, &*bench.source);
         // A store checks the version at each read. A machine's own copy of a folder has other times than the asker's.
         let is_the_askers = || match source.remote() {
