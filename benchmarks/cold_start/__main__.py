@@ -65,6 +65,7 @@ def bucket_of(loader: str) -> str:
 def indexed_bytes(head: Machine) -> int | None:
     """What `status` shows, while files are hashed."""
     command = [*head.inside, "reshuffle", "status", str(head.disk / "job"), "--json"]
+    command += ["--credentials", str(head.disk.parent / "keys")]
     status = subprocess.run(command, capture_output=True, check=False).stdout or "{}"
     indexing = json.loads(status).get("indexing", {})
     return indexing["bytes"] if indexing.get("stage") == "hashing" else None
