@@ -48,8 +48,8 @@ def test_the_quickstart_trains_as_pasted(tmp_path):
     )
 
 
-def test_the_readmes_forecast_names_a_transport(tmp_path):
-    [forecast] = code_blocks(ROOT / "README.md", "sh", "When it helps")
+def test_the_guides_forecast_names_a_transport(tmp_path):
+    [forecast] = code_blocks(ROOT / "docs/planning.md", "sh", "Planning a job")
     assert "use --transport peers" in paste(forecast, tmp_path)
 
 
