@@ -1,7 +1,7 @@
 """A tiny language model under DDP, on packed documents. Kill it and run it again: it resumes exactly.
 
 The job mixes three sources, in shares that a relaunch may change, which this program need not know.
-docs/mixes.md has the commands. The lines that reshuffle needs are marked.
+docs/language-model-job.md has the commands. The lines that reshuffle needs are marked.
 """
 
 import argparse
@@ -44,7 +44,9 @@ def train(options: argparse.Namespace) -> None:
     torch.manual_seed(0)
     model = Model()
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
-    dataset = reshuffle.torch.Dataset(tail="uneven", transform=tokenize)  # reshuffle
+    dataset = reshuffle.torch.Dataset(  # reshuffle
+        tail="uneven", transform=tokenize, elastic=True, early_start=True
+    )
     packing = reshuffle.pack(LENGTH + 1, BATCH)  # reshuffle
     stream = reshuffle.torch.Stream(dataset, packing, num_workers=1, laggards="skip")  # reshuffle
     parts, step = {"model": model, "optimizer": optimizer, "data": stream}, 0
