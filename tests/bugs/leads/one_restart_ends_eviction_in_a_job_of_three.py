@@ -3,7 +3,7 @@ over.
 
 Promise: a worker that stops answering is removed after `--evict-after`, and a worker's restart needs
 "Nothing" of you (docs/promises.md). The exceptions that the documents make are a master that "hears no
-majority", and a worker that is missing "after most of the others have restarted" (docs/monitoring.md).
+majority", and a worker that is missing "after most of the others have restarted" (docs/troubleshooting.md).
 
 Seen: the master runs throughout, and so does w0. w2 dies, and w1 restarts once, with its disk. The master
 hears two of three, only one has restarted, and no data is lost. Yet w2 is never evicted, and the job waits
