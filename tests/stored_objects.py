@@ -12,6 +12,7 @@ writes tests/stored/VERSION-objects.tar.gz. Run it whenever stored_state.py is r
     saved.json    the keys that each of them must give
 """
 
+import shutil
 import tempfile
 from itertools import islice
 from pathlib import Path
@@ -25,8 +26,8 @@ from reshuffle.torch import Dataset, EpochLoader, Stream, ValidationDataset, Val
 from stored_state import store
 
 
-def job_in(folder):
-    return Cluster(folder / "corpus", folder / "up", 1, "--validation", "class1/*")
+def job_in(folder, **options):
+    return Cluster(folder / "corpus", folder / "up", 1, "--validation", "class1/*", **options)
 
 
 def make_objects(socket):
@@ -57,7 +58,7 @@ def main():
     with tempfile.TemporaryDirectory() as temporary:
         folder = Path(temporary)
         write_corpus(folder / "corpus", samples=40, sample_bytes=40)
-        with job_in(folder) as job:
+        with job_in(folder, program=shutil.copy(shutil.which("reshuffle"), folder)) as job:
             torch.save(make_objects(job.socket("w0")), folder / "objects.pt")
             saved = first_keys(torch.load(folder / "objects.pt", weights_only=False))
         store(folder, saved, f"{reshuffle.__version__}-objects", "corpus", "up", "objects.pt")

@@ -76,6 +76,10 @@ def test_the_guides_commands_name_the_flags_that_they_need_and_only_those_that_e
         assert "..." in words or required <= set(words), f"reshuffle {verb} {' '.join(words)}"
 
 
+def test_no_page_has_the_markers_of_a_merge():
+    assert not [page for page in PAGES if re.search("^(<{7}|>{7}) ", page.read_text(), re.MULTILINE)]
+
+
 def test_every_link_leads_somewhere():
     broken = [
         f"{page.relative_to(ROOT)}: {file}#{anchor}"

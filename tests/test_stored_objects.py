@@ -2,14 +2,16 @@
 
 import pickle
 
+import pytest
 import torch
 
 from stored_objects import first_keys, job_in, make_objects
 from stored_state import unpack
 
 
-def test_objects_of_0_4_0_and_of_this_version_give_the_same_keys(tmp_path):
-    saved = unpack("0.4.0-objects", tmp_path)
+@pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+def test_stored_objects_and_this_versions_give_the_same_keys(tmp_path, version):
+    saved = unpack(f"{version}-objects", tmp_path)
     assert saved["begun"][0] == saved["new"][1]
     with job_in(tmp_path) as job:
         objects = torch.load(tmp_path / "objects.pt", weights_only=False)

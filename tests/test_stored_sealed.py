@@ -20,7 +20,7 @@ def kind(request):
     return request.param
 
 
-@pytest.fixture(params=["0.4.0"])
+@pytest.fixture(params=["0.4.0", "0.5.0"])
 def saved(request, tmp_path, kind):
     return unpack(f"{request.param}-sealed", tmp_path)[kind]
 
@@ -62,7 +62,8 @@ def test_an_earlier_seal_outlasts_an_upgrade_that_stops_before_its_first_ballot(
 def test_a_blank_master_refuses_an_earlier_record_that_was_changed_under_its_seal(tmp_path, kind, saved):
     for folder in ("masters", "workers/w3", "workers/w4"):
         shutil.rmtree(tmp_path / kind / folder)
-    edit_headers(tmp_path / kind, b"\x02w4", b"\x02w9")
+    for length in (b"\x02", b"\xa2"):  # a name's length in postcard, and in MessagePack
+        edit_headers(tmp_path / kind, length + b"w4", length + b"w9")
     readers = ["--readers", 6, "--manifest", "kept/job"] if kind == "readers" else []
     argv = ["reshuffle", "up", "--corpus", "corpus", "--dir", kind, "--workers", 5, "--job", kind, *readers]
     log = tmp_path / "up.log"
