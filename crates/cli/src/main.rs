@@ -25,8 +25,8 @@ static ALLOCATOR: HugePages = HugePages;
 /// The exit code for a change of membership that may last or not.
 const UNCONFIRMED: u8 = 1;
 
-/// Hands every training worker a fresh, random, disjoint slice of a dataset each epoch, while sending
-/// about a sixth of the bytes.
+/// A data loader for training on many machines. It reads your dataset once, and puts a new random
+/// share of it on each machine's disk in every epoch.
 #[derive(Parser)]
 #[command(name = "reshuffle", version)]
 struct Cli {

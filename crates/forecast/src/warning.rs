@@ -22,7 +22,7 @@ pub enum Warning {
     #[error(transparent)]
     OverHalf(Caveat),
     #[error(
-        "hashes, keys and orders weigh so much beside these samples that the first epoch or a jump costs up to \
+        "these samples are so small beside their hashes and keys that the first epoch or a jump costs up to \
          {:.2} passes, not {MOST_JUMP_PASSES}; larger samples would cost less, or under multicast a larger MTU",
         (passes * 100.0).ceil() / 100.0
     )]
