@@ -1,4 +1,4 @@
-"""The corpus in each loader's own format. All hold the same number of random samples."""
+"""The corpus in each loader's own format. Each sample is its number, and then random bytes."""
 
 import io
 import os
@@ -7,6 +7,8 @@ import sys
 import tarfile
 from itertools import accumulate, pairwise
 from pathlib import Path
+
+NUMBER_BYTES = 8
 
 
 def shard_lengths(samples: int, shards: int, sigma: float) -> list[int]:
@@ -17,13 +19,17 @@ def shard_lengths(samples: int, shards: int, sigma: float) -> list[int]:
     return [end - start for start, end in pairwise(cuts)]
 
 
+def sample(number: int, sample_bytes: int) -> bytes:
+    return number.to_bytes(NUMBER_BYTES, "little") + os.urandom(sample_bytes - NUMBER_BYTES)
+
+
 def write_tars(folder: Path, lengths: list[int], sample_bytes: int) -> None:
-    for shard, length in enumerate(lengths):
+    for shard, (start, end) in enumerate(pairwise([0, *accumulate(lengths)])):
         with tarfile.open(folder / f"{shard:04}.tar", "w", format=tarfile.USTAR_FORMAT) as tar:
-            for number in range(length):
-                entry = tarfile.TarInfo(f"{shard}-{number}.bin")
+            for number in range(start, end):
+                entry = tarfile.TarInfo(f"{number}.bin")
                 entry.size = sample_bytes
-                tar.addfile(entry, io.BytesIO(os.urandom(sample_bytes)))
+                tar.addfile(entry, io.BytesIO(sample(number, sample_bytes)))
 
 
 def write_mds(folder: Path, lengths: list[int], sample_bytes: int) -> None:
@@ -32,8 +38,8 @@ def write_mds(folder: Path, lengths: list[int], sample_bytes: int) -> None:
 
     shard_bytes = sum(lengths) * (sample_bytes + 16) // len(lengths)
     with MDSWriter(out=str(folder), columns={"bin": "bytes"}, size_limit=shard_bytes) as writer:
-        for _ in range(sum(lengths)):
-            writer.write({"bin": os.urandom(sample_bytes)})
+        for number in range(sum(lengths)):
+            writer.write({"bin": sample(number, sample_bytes)})
 
 
 def write_chunks(folder: Path, lengths: list[int], sample_bytes: int) -> None:
@@ -42,7 +48,7 @@ def write_chunks(folder: Path, lengths: list[int], sample_bytes: int) -> None:
 
     writer = Cache(str(folder), chunk_size=-(-sum(lengths) // len(lengths)))
     for number in range(sum(lengths)):
-        writer[number] = os.urandom(sample_bytes)
+        writer[number] = sample(number, sample_bytes)
     writer.done()
     writer.merge()
 
