@@ -162,6 +162,27 @@ def test_lists_that_were_joined_within_a_line_let_no_blocked_key_through(index, 
     assert "byte-order mark inside line 2" in refusal(*index, "--block", path, "--ignore-unknown-keys")
 
 
+@pytest.mark.parametrize("rest", ["{}", ' "{}"', '0.5\t"{}"', "x, {}", "['x', '{}']", "copy of {}"])
+def test_no_key_after_a_tab_is_passed_over(index, folder, tmp_path, rest):
+    text(f"b/4.bin\tx\na/1.bin\t{rest.format('b/3.bin')}\r\n")(path := tmp_path / "list")
+    for words in [(*index, "--block"), ("takedown", "--manifest", tmp_path / "m", "--keys")]:
+        assert '"b/3.bin" after a tab in line 2' in refusal(*words, path)
+
+
+def test_a_source_that_is_a_key_is_taken_only_from_a_column_of_that_name(index, folder, tmp_path):
+    write(folder, {"5.bin": b"five"})
+    text("a/1.bin\t5.bin")(path := tmp_path / "list")
+    assert f'--select {path} has the key "5.bin" after a tab' in refusal(*index, "--select", path)
+    table(key=["a/1.bin"], source=["5.bin"])(path)
+    assert "the view v has 1 sample" in command(*index, "--select", path).stdout
+
+
+@pytest.mark.parametrize("line", ["b/3.bin ", " b/3.bin\tx", "b/3.bin\r\r"])
+def test_a_padded_key_is_not_ignored_as_unknown(index, tmp_path, line):
+    text(f"a/1.bin\n{line}\n")(path := tmp_path / "list")
+    assert "spaces around it in line 2" in refusal(*index, "--block", path, "--ignore-unknown-keys")
+
+
 def test_a_block_list_may_have_anything_as_sources(index, tmp_path):
     for save in [
         *(table(key=KEYS, source=source) for source in ([1, 2, 3], [None] * 3, [[1], [], [2]])),

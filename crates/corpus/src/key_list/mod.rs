@@ -6,6 +6,7 @@ mod tests;
 mod text;
 
 use std::{
+    borrow::Cow,
     collections::HashMap,
     fs, io,
     path::{Path, PathBuf},
@@ -13,8 +14,8 @@ use std::{
 
 use crate::{CorpusError, error::shown, key::quoted};
 
-/// Of those that follow tabs. It bounds the memory for a list with a score in each line.
-const MOST_WORDS: usize = 1_000_000;
+/// The most distinct words after tabs. It bounds the memory for a list with a score in each line.
+const MOST_WORDS: usize = 4_000_000;
 
 /// A file of keys, which is read from its start to its end and is never held in memory.
 pub struct KeyList {
@@ -32,6 +33,8 @@ pub struct KeyList {
 pub struct Listed<'a> {
     pub key: &'a [u8],
     pub source: Option<&'a [u8]>,
+    /// The rest of a line of text, as it was written.
+    after_tab: &'a [u8],
     /// The number of the line or row, counting from 1.
     pub at: u64,
     unit: &'static str,
@@ -99,12 +102,12 @@ impl KeyList {
         &mut self,
         mut take: impl FnMut(Listed) -> Result<(), CorpusError>,
     ) -> Result<Vec<(Vec<u8>, u64)>, CorpusError> {
-        let mut words = HashMap::new();
-        self.reads_sources = !self.is_parquet;
+        let (mut words, name) = (HashMap::new(), self.name());
         self.read(|listed| {
-            let after_tabs = listed.source.iter().flat_map(|it| it.split(|&byte| byte == b'\t'));
-            for word in after_tabs.take(MOST_WORDS.saturating_sub(words.len())) {
-                words.entry(word.to_vec()).or_insert(listed.at);
+            listed.words_after_tab().for_each(|word| _ = words.entry(word.into_owned()).or_insert(listed.at));
+            if words.len() > MOST_WORDS {
+                let problem = format!("has over {MOST_WORDS} different words after tabs");
+                return Err(CorpusError::unusable(name.clone(), problem, "keep only the column of keys"));
             }
             take(listed)
         })?;
@@ -134,6 +137,11 @@ impl KeyList {
 }
 
 impl Listed<'_> {
+    /// The words that stand in a source's place. A list is ambiguous if one of them is a key.
+    pub(crate) fn words_after_tab(&self) -> impl Iterator<Item = Cow<'_, [u8]>> {
+        text::possible_keys_in(self.after_tab)
+    }
+
     /// Such as "line 7".
     pub fn place(&self) -> String {
         format!("{} {}", self.unit, self.at)

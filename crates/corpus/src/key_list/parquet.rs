@@ -77,7 +77,7 @@ pub fn read(file: fs::File, reads_sources: bool, take: Take) -> Result<(), Failu
                 Failure::Refused(format!("has a null key in row {at}"), "leave out such rows")
             })?;
             let source = sources.as_ref().filter(|it| it.is_valid(index)).map(|it| it.value(index));
-            take(Listed { key, source: source.filter(|it| !it.is_empty()), at, unit: UNIT })?;
+            take(Listed { key, source: source.filter(|it| !it.is_empty()), after_tab: b"", at, unit: UNIT })?;
         }
     }
     match i128::from(at) == rows {

@@ -57,14 +57,30 @@ pub fn read(file: impl Read, reads_sources: bool, take: Take) -> Result<(), Fail
             continue;
         }
         // A key may begin or end with a space, but a source's name has none.
-        let (key, source) = match memchr::memchr(b'\t', line) {
+        let (key, after_tab) = match memchr::memchr(b'\t', line) {
             Some(tab) => (&line[..tab], line[tab..].trim_ascii()),
             None => (line, &b""[..]),
         };
-        let (key, source) = (field(key, at)?, field(if reads_sources { source } else { b"" }, at)?);
-        take(Listed { key: &key, source: Some(&*source).filter(|it| !it.is_empty()), at, unit: UNIT })?;
+        let (key, source) = (field(key, at)?, field(if reads_sources { after_tab } else { b"" }, at)?);
+        take(Listed {
+            key: &key,
+            source: Some(&*source).filter(|it| !it.is_empty()),
+            after_tab,
+            at,
+            unit: UNIT,
+        })?;
     }
     Ok(())
+}
+
+/// Each column of this text, and each item of a column that has several, such as `a,b` or `["a", "b"]`.
+pub fn possible_keys_in(text: &[u8]) -> impl Iterator<Item = Cow<'_, [u8]>> {
+    let columns = text.split(|&byte| byte == b'\t').map(<[u8]>::trim_ascii);
+    let words = columns.flat_map(|column| {
+        let items = column.split(|byte| b" \r,;|[]'\"".contains(byte)).filter(|it| it.len() < column.len());
+        items.map(Cow::from).chain([unquoted(column).map_or(column.into(), Cow::from)])
+    });
+    words.filter(|it| !it.is_empty())
 }
 
 /// A key or a source in the line with this number, bare or as a JSON string.
@@ -78,6 +94,7 @@ fn field(text: &[u8], line: u64) -> Result<Cow<'_, [u8]>, Failure> {
 
 /// The inverse of [`quoted`](crate::quoted).
 fn unquoted(line: &[u8]) -> Option<Vec<u8>> {
+    line.strip_prefix(b"\"")?;
     let mut parser = serde_json::Deserializer::from_slice(line);
     parser.deserialize_bytes(KeyVisitor).ok().filter(|_| parser.end().is_ok())
 }

@@ -3,7 +3,7 @@
 //! The lists' keys and the manifest's all go through one external sort, by a hash of 128 bits. Equal keys then lie
 //! side by side. Only the outcome is kept in memory, at one byte for each sample of the manifest.
 
-use std::path::Path;
+use std::{collections::HashSet, path::Path};
 
 use reshuffle_plan::{Membership, SampleId, grid::GridSpec};
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,15 @@ enum Item {
     Sample(u64),
     Selected { at: u64, source: u8 },
     Blocked { at: u64 },
+    Aside { at: u64, is_in_block: bool, place: Aside },
+}
+
+/// Where a line has a word that is not read as its key. The list is refused if the word is a key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Aside {
+    AfterATab,
+    /// With the spaces it would be passed over as an unknown key.
+    BetweenSpaces,
 }
 
 impl Lists {
@@ -69,12 +78,14 @@ impl Lists {
         if let Some(list) = &mut self.select {
             let name = list.name();
             list.ask_for_sources();
-            sort_list(list, &mut sort, |listed| {
+            sort_list(list, self.ignores_unknown_keys, &mut sort, |listed| {
                 Ok(Item::Selected { at: listed.at, source: named.number_of(listed, &name)? })
             })?;
         }
         if let Some(list) = &mut self.block {
-            sort_list(list, &mut sort, |listed| Ok(Item::Blocked { at: listed.at }))?;
+            sort_list(list, self.ignores_unknown_keys, &mut sort, |listed| {
+                Ok(Item::Blocked { at: listed.at })
+            })?;
         }
         for span in whole.spans() {
             for ids in batches_of_ids(span.own_ids.end - span.own_ids.start) {
@@ -138,13 +149,27 @@ fn rank_of(key: &[u8]) -> Rank {
 
 fn sort_list(
     list: &mut KeyList,
+    ignores_unknown_keys: bool,
     sort: &mut impl FnMut(Vec<(Rank, Item)>) -> Result<(), CorpusError>,
     mut item: impl FnMut(&Listed) -> Result<Item, CorpusError>,
 ) -> Result<(), CorpusError> {
-    let mut batch = Vec::new();
+    // The words of one batch. Most lines repeat a few, which are sorted only once.
+    let (mut batch, mut words) = (Vec::new(), HashSet::new());
     list.read(|listed| {
-        batch.push((rank_of(listed.key), item(&listed)?));
-        if batch.len() == KEYS_A_BATCH { sort(std::mem::take(&mut batch)) } else { Ok(()) }
+        let (own, at) = (item(&listed)?, listed.at);
+        let aside = |place| Item::Aside { at, is_in_block: matches!(own, Item::Blocked { .. }), place };
+        batch.push((rank_of(listed.key), own));
+        let ranks = listed.words_after_tab().map(|word| rank_of(&word));
+        let new = ranks.filter(|it| words.insert((it.size, it.tie_break)));
+        batch.extend(new.map(|rank| (rank, aside(Aside::AfterATab))));
+        if ignores_unknown_keys && listed.key.trim_ascii() != listed.key {
+            batch.push((rank_of(listed.key.trim_ascii()), aside(Aside::BetweenSpaces)));
+        }
+        if batch.len() < KEYS_A_BATCH {
+            return Ok(());
+        }
+        words.clear();
+        sort(std::mem::take(&mut batch))
     })?;
     sort(batch)
 }
@@ -230,6 +255,13 @@ impl<'a> Join<'a> {
                     _ => {}
                 },
                 Item::Blocked { at } => _ = blocked.get_or_insert(at),
+                Item::Aside { at, is_in_block, place } => {
+                    if let Item::Sample(id) = equal[0].1 {
+                        let key = quoted(&self.whole.label(SampleId(id))?.key);
+                        let list = if is_in_block { &self.lists.block } else { &self.lists.select };
+                        return Err(place.refusal(list.as_ref().expect("it has been read"), at, &key));
+                    }
+                }
             }
         }
         let is_known = matches!(equal[0].1, Item::Sample(_));
@@ -253,6 +285,22 @@ impl<'a> Join<'a> {
         let (key, again) = (list.describe_key_at(first.0), list.place(second.0));
         let problem = format!("puts {key} under the source {one}, and in {again} under {other}");
         CorpusError::unusable(list.name(), problem, "give each key one source")
+    }
+}
+
+impl Aside {
+    fn refusal(self, list: &KeyList, at: u64, key: &str) -> CorpusError {
+        let place = list.place(at);
+        let (problem, remedy) = match self {
+            Self::AfterATab => (
+                format!("has the key {key} after a tab in {place}, where a source would be"),
+                "write one key on each line",
+            ),
+            Self::BetweenSpaces => {
+                (format!("has the key {key} with spaces around it in {place}"), "remove them")
+            }
+        };
+        CorpusError::unusable(list.name(), problem, remedy)
     }
 }
 
