@@ -92,6 +92,8 @@ impl Head {
                 let answer =
                     if is_replaced { FromHead::Abort(ANOTHER_LAUNCH.into()) } else { FromHead::Stranger };
                 answers.push((link, answer));
+            } else if let Some(line) = self.refusal_of_mixes(&caller.arrival) {
+                answers.push((link, FromHead::Abort(line)));
             } else if caller.arrival.settings != self.settings {
                 answers.push((link, FromHead::Wait(self.objection_to(&caller.arrival.settings))));
             } else if let Some((ours, theirs)) = self.marks.difference(&caller.arrival.marks) {
@@ -129,6 +131,24 @@ impl Head {
             (now >= it.heard_at + SILENT_AFTER, it.arrival.settings != self.settings, it.arrived_at)
         })?;
         (long().count() > self.settings.machines.max.saturating_mul(2)).then_some(link)
+    }
+
+    /// Why a machine that differs from this launch only in its mixes cannot take part. A launch that has begun refuses
+    /// none, since the machine may be early for the relaunch that changes the mix.
+    fn refusal_of_mixes(&self, arrival: &Arrival) -> Option<String> {
+        let is_of_this_launch =
+            matches!(self.phase, Phase::Gathering) && self.marks.difference(&arrival.marks).is_none();
+        if !is_of_this_launch || arrival.settings == self.settings {
+            return None;
+        }
+        let [(ours, our_mixes), (theirs, their_mixes)] =
+            [&self.settings, &arrival.settings].map(Settings::apart_from_mixes);
+        (ours == theirs).then(|| {
+            format!(
+                "this machine has `{their_mixes}`, and the launch's head has `{our_mixes}`; give all machines the same \
+                 --mix flags"
+            )
+        })
     }
 
     fn objection_to(&self, theirs: &Settings) -> String {

@@ -250,6 +250,12 @@ impl Settings {
         self.senders + self.automatic_senders
     }
 
+    /// These settings without their `--mix` flags, and those flags.
+    pub fn apart_from_mixes(&self) -> (Self, String) {
+        let (mixes, job): (Vec<_>, _) = self.job.iter().cloned().partition(|word| word.starts_with("--mix="));
+        (Self { job, ..self.clone() }, mixes.join(" "))
+    }
+
     /// These roles without any automatic sender.
     pub fn needed_of(&self, roles: &Roles) -> Roles {
         let is_needed = |&(kind, number): &(_, usize)| kind != NodeKind::Sender || number < self.senders;
