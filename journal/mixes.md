@@ -86,8 +86,9 @@ The wait has only moved if trainers outrun the store: epoch 7 came after 20 s. A
 - A worker's patience with a busy owner, and the room under which it calls itself cramped, went by the corpus's bytes for each worker. Both now go by the heaviest mix's epoch. Only the patience has a test, and no recovery was timed.
 - Before indexing, `run` left each worker room for slices of the whole corpus, so machines with room for a share got none. A listing does not count samples, and to index a shard of each source first would read the store again.
   An epoch is now taken for 1 MiB a sample. If samples are larger, shares that prove too large are given back, as for any low estimate.
-- Printed shares counted holes as samples: 50% for a source of 70 samples among 64 readers, whose batches had 35.4%. They now leave out holes and drops, but not takedowns, which the report is not given.
-- A machine with other mixes waits for `--launch-timeout`, as for any other setting, since the head may be another job's. Its message quoted mixes without their zeros, which no launch takes.
+- Printed shares counted holes as samples: 50% for a source of 70 samples among 64 readers, whose batches had 35.4%. They now leave out holes, drops and takedowns. The shares of the bytes take a dropped sample for one of its source's mean size.
+- A machine with other mixes waited for `--launch-timeout`, as for any other setting, since the head may be another job's. Its message quoted mixes without their zeros, which no launch takes.
+  It is now refused at once, if the head still gathers machines and all else is equal. Once a launch runs, such a machine still waits: it may be early for the relaunch that anneals. The head waits on too, so only the odd machine has to be started again.
 
 ## What the checks found
 

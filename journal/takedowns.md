@@ -49,7 +49,24 @@ We thought of storing a neighbouring row's hash, to do without the former manife
 S3 denies a missing object to keys that may not list, and a denial counts as "missing" if the keys can read `made-0`. Keys that were allowed only the names that 0.4.0 wrote could read that, but no takedown and no `taken-N`. They trained on everything, with no warning.
 
 A witness of the takedowns' own as proof would refuse every such job, since no manifest of 0.4.0 has one. So the witnesses are now named `made-taken-N`. Those keys can read them, and 0.4.0 ignores them.
-Keys that may read nothing but the manifest get the same answers with and without a takedown, and 0.4.0 allowed them for a job without readers. Only a change of the manifest itself could tell them, and a URL is written once. That stays a limit.
+
+Keys that may read nothing but the manifest get the same answers with and without a takedown, and 0.4.0 allowed them for a job without readers. At first such a job, and `open`, warned and went on. We listed that as a proven limit, but it was one only as long as every such job had to go on.
+
+| option | outcome |
+|---|---|
+| New manifests say that takedowns may lie beside them | Not built. A manifest of 0.4.0 can get takedowns too, so the wrong answer would stay for those, and every new one would be refused just as below. A like mark for change files was [taken out](bugs/changes/unread-change-files-counted-as-none.md) for that reason |
+| The same in the object's metadata | Not built. It has the same gap, and a copy or a web server in front of the bucket loses metadata |
+| `takedown` marks the manifest's object | Not built. It alone would break no job of 0.4.0. But S3 changes metadata only by a copy onto itself, which races with readers. A web server has none, so there the bytes would have to change, and a URL is written once. A cache may also serve the old object |
+| Refuse, and name the permission and one way to say that there are none | Chosen. It is the rule that jobs with readers had already, and no format changes |
+
+The price is an upgrade step for those jobs: wider keys, or `RESHUFFLE_NO_TAKEDOWNS=1`. It is a variable because it belongs with the keys, and `open`, `run`, `up` and a master all read it. It counts only if nothing shows a takedown.
+We had expected presigned URLs to need it, but a URL with a query has never been accepted.
+
+- **A listing is proof too.** Keys that may list the bucket and read only the manifest and the corpus go on with no step, until a takedown is listed. They used to get the warning. For them the look before a release lists.
+- **A master that was started by hand had a gap of its own.** With no readers it founded or recovered a job whenever its look failed, be that a denial or an outage. It now waits, as one with readers does. A master that restarts while its workers run still needs no look.
+- **Every launch that writes a manifest now leaves `made-0`,** and not only one with readers.
+- A private job told its user to download a manifest from its URL, which left the takedowns behind. It now names the files beside it.
+
 
 A launch with no `--manifest` used to erase the record's. It now looks there once first, and is refused if the job has takedowns. If that place is gone or does not answer, it goes on, as it did before.
 
@@ -71,7 +88,9 @@ Left alone, a master would write each takedown into the job's own change files t
 - After files were deleted, `reshuffle index --view` made another manifest, which a URL refuses. It now keeps one that lacks only spent files.
 - A job that had added a folder trained on its samples, after the manifest was indexed anew and they were taken down from that. To refuse such a takedown would have left the race with a later addition. So a look also searches the added sources' manifests, and a release waits for one that had all of them.
 - A line with two keys and a tab between them took down only the first, since the second stood where a source does. Sources have any names, so a list is refused if such a word is a key.
-- `open` wrote its warning of unread takedowns to a log that nobody saw. It is a Python warning now.
+  `--block` still passed over it, and `--select` made it a source. So did a takedown if the key was quoted in a third column, was one of several as in `a,b`, or came after a million other words.
+  All lists now go by one rule, and a view's words go through its sort, so they take no memory. To allow only a source's name after a tab would have been simpler, but block lists have reasons there.
+  Under `--ignore-unknown-keys`, a key with a space or a second CR after it counted as unknown, and was trained on. That is refused too.
 - Uniting drops sorted all earlier ids for each new one, which is quadratic in the number of takedowns. It builds one hash set now.
 
 ## Times

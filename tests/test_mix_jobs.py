@@ -142,13 +142,16 @@ def test_machines_must_have_the_same_rows_however_they_were_typed(site, line, sa
         ]
 
     head, other = launch(*FIRST)
-    other.await_line("waiting for a head with this machine's settings")
+    other.await_line("give all machines the same --mix flags")
+    assert other.exit_code() == 2
     assert "--mix=code=3,math=0,web=9 --mix=code=0,math=6,web=6@2ep" in other.log.read_text()
     head.cut_power()
-    other.cut_power()
     site.new_port()
     machines = launch("--mix", "math=50,web=50,code=0@2ep", "--mix", "code=0.25,math=0,web=0.75")
     assert sources_of(train(machines, 2, samples)) == {"web", "math"}
+    # A machine may be early for the relaunch that changes the mix.
+    early = site.start("c", *line, *FIRST, NODE_RANK=1, NNODES=2, MASTER_ADDR="127.0.0.1", RESHUFFLE_CORPUS="")
+    early.await_line("waiting for a head with this machine's settings")
     finish(machines)
 
 
@@ -223,6 +226,22 @@ def test_plan_counts_no_hole_in_a_share():
     )
     assert "b  38.5% of samples" in printed
     assert "18.8% of those places are holes" in printed
+
+
+def test_printed_shares_leave_out_what_is_taken_down(tmp_path):
+    for name in "ab":
+        (tmp_path / f"{name}.jsonl").write_text("".join(f'{{"{name}": {it}}}\n' for it in range(10, 50)))
+    corpus = [*(f"--source={name}={tmp_path}/{name}.jsonl" for name in "ab"), "--manifest", tmp_path / "m"]
+    output_of("index", *corpus)
+    (tmp_path / "keys").write_text("".join(f"b/b.jsonl#{row}\n" for row in range(30)))
+    output_of("takedown", *corpus[2:], "--keys", tmp_path / "keys")
+    line = [*corpus, "--readers", 2, "--epoch-samples", 8, "--mix", "a=1,b=1"]
+    for verb, *more in [
+        ("plan", "--workers", 1),
+        ("run", "--job", "ours", "--dir", tmp_path / "run", "--", "true"),
+    ]:
+        done = command(verb, *line, *more)
+        assert "b  20.0% of samples,  20.0% of bytes" in done.stdout + done.stderr
 
 
 def test_bench_checks_the_slices_of_each_mix(line):

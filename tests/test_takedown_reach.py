@@ -6,17 +6,18 @@ import json
 import shutil
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, output_of, write_corpus
-from open_bugs import bug_shows
+from cluster import PATIENCE_S, Nodes, output_of, wait_until, write_corpus
 from recipes import TRAINER, command, launch, read, refusal
 from reshuffle.torch import Dataset
 from test_corpus_changes import under
 from test_takedown import listing, path, samples, store, take_down, takedown_files, url, visible  # noqa: F401
 from test_takedown_jobs import keys_of
+from web_store import serving
 
 
 @pytest.fixture
@@ -200,22 +201,58 @@ def test_keys_that_see_only_the_change_files_learn_that_they_miss_one(
     assert "let these keys read" in refusal("run", *flags, "--", "true")
 
 
-def test_keys_for_the_manifest_alone_are_warned(store, folder, samples, url):
-    allow(store)
-    with pytest.warns(UserWarning, match="as if .* had no takedowns"):
-        assert visible(folder, url) == set(samples)
-    done = command("bench", "--corpus", folder, "--manifest", url, "--workers", 1, "--epochs", 1)
-    assert (done.returncode, "as if" in done.stderr) == (0, True), done.stderr
-
-
-@pytest.mark.filterwarnings("ignore:going on as if")
 def test_keys_for_the_manifest_alone_open_no_sample_that_is_taken_down(
-    store, folder, samples, url, take_down
+    tmp_path, store, folder, samples, url, take_down
 ):
-    take_down(url, gone := list(samples)[:1])
+    take_down(url, list(samples)[:1])
     allow(store)
-    with bug_shows():
-        assert visible(folder, url).isdisjoint(gone)
+    with pytest.raises(reshuffle.Error, match=r"let them read all.*RESHUFFLE_NO_TAKEDOWNS=1"):
+        reshuffle.open(folder, url)
+    flags = ["--corpus", folder, "--manifest", url]
+    assert "RESHUFFLE_NO_TAKEDOWNS=1" in refusal("run", *flags, "--dir", tmp_path / "run", "--", "true")
+    assert "RESHUFFLE_NO_TAKEDOWNS=1" in refusal("bench", *flags, "--workers", 1, "--epochs", 1)
+
+
+def test_keys_for_the_manifest_alone_do_once_we_are_told_that_there_are_none(
+    up, store, folder, samples, url, take_down, monkeypatch
+):
+    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+    allow(store)
+    assert visible(folder, url) == keys_of(up(1, "--manifest", url, corpus=folder), 0) == set(samples)
+    take_down(store.root / "job", gone := list(samples)[:1])
+    store.interfere = lambda _request: None
+    assert visible(folder, url) == set(samples) - set(gone)
+
+
+def test_a_master_by_hand_begins_no_job_whose_takedowns_it_may_not_read(
+    tmp_path, store, folder, samples, url, take_down
+):
+    take_down(url, list(samples)[:1])
+    allow(store)
+    with closing(Nodes(tmp_path)) as nodes:
+        flags = ["--corpus", folder, "--manifest", url, "--job", "ours", "--workers", 1]
+        nodes.start("master", "m0", "--listen", nodes.address, "--dir", "m0", "--transport", "peers", *flags)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the master has the word")
+        wait_until(lambda: "RESHUFFLE_NO_TAKEDOWNS=1" in nodes.command("status").stdout, "status says why")
+        assert nodes.status()["run"] is None
+
+
+def test_keys_that_may_list_go_by_the_listing(up, store, folder, samples, path, take_down, monkeypatch):
+    with serving(store.root.parent, signature="sesame") as azure:
+        monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_NAME", "account")
+        monkeypatch.setenv("AZURE_STORAGE_ENDPOINT", azure.url)
+        monkeypatch.setenv("AZURE_STORAGE_SAS_TOKEN", "sig=sesame")
+        azure.interfere = lambda request: request.path.startswith("/kept/job.") and (403, b"")
+        job = up(1, "--manifest", "az://kept/job", corpus=folder)
+        assert visible(folder, "az://kept/job") == keys_of(job, 0) == keys_of(job, 1) == set(samples)
+        take_down(path, list(samples)[:1])
+        monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+        with pytest.raises(reshuffle.Error, match="may list, but not read"):
+            reshuffle.open(folder, "az://kept/job")
+        with pytest.raises(reshuffle.Timeout):
+            job.connect("w0").epoch(2, 1)
+        wait_until(lambda: "may list, but not read" in job.command("status"), "status says why")
 
 
 @pytest.mark.parametrize("missing", ["not found", "denied"])

@@ -6,7 +6,6 @@ import struct
 import subprocess
 import tempfile
 import threading
-import warnings
 import weakref
 from collections.abc import ItemsView, Iterable, Iterator, Mapping, Sequence, ValuesView
 from typing import Any, cast
@@ -212,8 +211,6 @@ class OpenCorpus(Mapping[str, bytes]):
             if self._greeting is not None and self._greeting[:1] != greeting[:1]:
                 raise Error("the manifest has been replaced since this corpus was opened; open it again")
             self._greeting = greeting
-            for warning in filter(None, greeting[2:]):
-                warnings.warn(warning.decode(), stacklevel=5)
         if not request:
             return [b""]
         self._child.send(request)

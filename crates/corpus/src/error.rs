@@ -114,6 +114,15 @@ impl CorpusError {
         matches!(self, Self::Unavailable { cause, .. } if cause.contains(DENIED))
     }
 
+    /// Adds a sentence of advice to an error that is waited out.
+    #[must_use]
+    pub fn followed_by(mut self, advice: &str) -> Self {
+        if let Self::Unavailable { cause, .. } = &mut self {
+            *cause = format!("{cause}. {advice}");
+        }
+        self
+    }
+
     /// Whether the same call may succeed once somebody has put a file back, made it readable, or made room.
     pub fn can_be_undone(&self) -> bool {
         matches!(

@@ -17,7 +17,7 @@ use reshuffle_corpus::{
     default_staging_root, is_a_bare_folder,
 };
 use reshuffle_master::identity::{Samples, Verdict};
-use reshuffle_plan::{JobSpec, SchemeKind};
+use reshuffle_plan::{JobSpec, SchemeKind, grid::SampleSet};
 use reshuffle_program::{
     corpus::{CorpusSpec, describe_validation},
     indexing,
@@ -78,6 +78,8 @@ pub struct Indexed {
     pub kept_job: Option<JobSpec>,
     /// The files have none under this line's name, but have some of an unnamed job that it may mean.
     pub may_be_the_unnamed_job: bool,
+    /// The job's samples that are taken down from `--manifest`.
+    pub takedowns: Vec<SampleSet>,
 }
 
 impl Recipe {
@@ -118,21 +120,20 @@ impl Launch {
         round: Option<u64>,
     ) -> Result<Indexed> {
         let (earlier_jobs, mut others, mut kept_scheme) = (&stored.jobs, Vec::new(), None);
-        let (mut kept_job, mut may_be_the_unnamed_job) = (None, false);
+        let (mut kept_job, mut may_be_the_unnamed_job, mut takedowns) = (None, false, Vec::new());
         let mut corpus = CorpusSpec { sharing, ..self.args.corpus() };
         if roles.has(NodeKind::Sender) {
             corpus = corpus.staged_by_default_in(default_staging_root());
         }
         let manifest = if let Some(place) = &self.args.manifest {
             let has_readers = self.args.job.grid.key().is_some();
-            let manifest = place
-                .open(&corpus, has_readers, || self.own_manifest(&corpus, stored, round, &mut others))?;
+            let manifest = place.open(&corpus, || self.own_manifest(&corpus, stored, round, &mut others))?;
             self.args.job.check_view(&manifest)?;
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
             let kept = if has_readers { read()? } else { Default::default() };
-            let takedowns = &Takedowns::admit(place, &manifest, has_readers)?;
+            takedowns = Takedowns::admit(place, &manifest, has_readers)?;
             if roles.has(NodeKind::Master) {
-                OwnDrops { job: &self.args.job, recorded: &stored.changed, takedowns }
+                OwnDrops { job: &self.args.job, recorded: &stored.changed, takedowns: &takedowns }
                     .warn_of_others(&kept, place, &manifest);
             }
             kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
@@ -178,7 +179,7 @@ impl Launch {
                 show_bytes(sizes.bytes())
             ));
         }
-        Ok(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job })
+        Ok(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job, takedowns })
     }
 
     /// The manifest of the stored job that this line means, or else the corpus's. Adds to `others` as in [`Indexed`].

@@ -462,10 +462,11 @@ impl Launch {
                 return Ok(Readiness::Reached(Stage::LacksManifest));
             }
         }
-        let Some(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job }) = found
-            .indexed
-            .as_ref()
-            .filter(|_| found.indexed_for == stored && found.has_listed_again == preparation.lists_again)
+        let Some(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job, takedowns }) =
+            found
+                .indexed
+                .as_ref()
+                .filter(|_| found.indexed_for == stored && found.has_listed_again == preparation.lists_again)
         else {
             return Ok(Readiness::Indexing);
         };
@@ -500,6 +501,7 @@ impl Launch {
             if found.advised_on.is_empty() {
                 adviser.report_mixes(
                     stored.changed.iter().chain(kept_job),
+                    takedowns,
                     is_new_job && !self.args.has_etcd(),
                 )?;
             }

@@ -69,7 +69,7 @@ impl LaunchFlags {
         if !self.has_a_sound_corpus(earlier, manifest, None)? {
             return Ok(false);
         }
-        let there = place.open(&corpus, self.job.grid.key().is_some(), || anyhow::Ok(own))?;
+        let there = place.open(&corpus, || anyhow::Ok(own))?;
         Ok(self.job.gives(earlier.job, &there))
     }
 

@@ -69,7 +69,7 @@ impl Launch {
     fn manifest_at_hand(&self) -> Option<Manifest> {
         let corpus = self.args.corpus();
         if let Some(place) = &self.args.manifest {
-            return place.open(&corpus, false, || Err(anyhow!("it is yet to be made"))).ok();
+            return place.open(&corpus, || Err(anyhow!("it is yet to be made"))).ok();
         }
         let kept = self.launch_to_rule_out().map(|_| self.folder.last_manifest());
         let mut paths = kept.into_iter().chain([corpus.default_manifest_path()]);

@@ -241,9 +241,9 @@ impl Master {
     /// older than a takedown, so a job that has not been running needs them before it hands anything out.
     pub(crate) fn knows_the_takedowns(&mut self, now: Time, quorum: Quorum) -> bool {
         let is_fresh = self.takedowns_known_at().is_some_and(|at| now < at + LOOK_HOLDS_FOR);
-        // A job without readers has never needed more than the manifest itself, nor one that leaves it even that.
-        let does_without = (self.spec().is_some_and(|it| it.grid.is_none()) || self.leaves_its_manifest())
-            && matches!(self.watch.failure, Some(LookFailure::Unreachable(_)));
+        // A job that leaves its manifest may do so because that place is gone.
+        let does_without =
+            self.leaves_its_manifest() && matches!(self.watch.failure, Some(LookFailure::Unreachable(_)));
         let knows = self.place_of_takedowns().is_none()
             || self.has_missed_no_change(quorum)
                 && (self.council.is_leading() || !self.leaves_its_manifest())

@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::mpsc, thread};
 use anyhow::{Result, bail};
 use reshuffle_corpus::Manifest;
 use reshuffle_forecast::{KeyBytes, Transport, Warning, warnings};
-use reshuffle_plan::{DiskLimit, JobSpec, Membership};
+use reshuffle_plan::{DiskLimit, JobSpec, Membership, grid::SampleSet};
 use reshuffle_wire::multicast::MIN_MTU;
 
 use crate::{
@@ -39,6 +39,7 @@ impl Adviser {
     pub fn report_mixes<'a>(
         &self,
         changed: impl IntoIterator<Item = &'a JobSpec>,
+        takedowns: &[SampleSet],
         is_new: bool,
     ) -> Result<()> {
         let copies =
@@ -47,7 +48,7 @@ impl Adviser {
         match spec.check_mixes() {
             Err(error) if is_new => bail!(error),
             Err(_) => {}
-            Ok(()) => MixReport::of(&spec)
+            Ok(()) => MixReport::of(&spec.with_takedowns(takedowns, 0))
                 .iter()
                 .for_each(|report| report.to_string().lines().for_each(logging::notice)),
         }

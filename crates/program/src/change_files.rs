@@ -136,12 +136,16 @@ impl<E: Kind> ChangeFiles<E> {
         Ok(())
     }
 
+    pub fn next_number(&self) -> usize {
+        self.entries.len() + 1
+    }
+
     pub fn next_file(&self) -> ManifestPlace {
-        self.file(self.entries.len() + 1)
+        self.file(self.next_number())
     }
 
     pub fn next_witness(&self) -> ManifestPlace {
-        self.witness(self.entries.len() + 1)
+        self.witness(self.next_number())
     }
 
     /// Whether the store lets only one of two writers have a number. In a folder, this also makes the files that have been

@@ -48,7 +48,11 @@ impl MixReport {
         let paces = Vec::from_iter(grid.sources.iter().map(|source| schedule.pace_of(&source.name)));
         let ends = schedule.mixes().iter().skip(1).map(|(mix, _)| Some(mix.first_epoch())).chain([None]);
         let (mut mixes, filled) = (Vec::new(), spec.filled_parts());
+        // Dropped samples count as of their source's mean size.
+        let kept = spec.kept_parts();
         for (((mix, _), end), bytes) in schedule.mixes().iter().zip(ends).zip(spec.bytes_by_mix()) {
+            let bytes =
+                Vec::from_iter(bytes.into_iter().zip(&kept).map(|(it, kept)| (it as f64 * kept) as u64));
             let (first_epoch, epoch_bytes) =
                 (mix.first_epoch(), bytes.iter().copied().fold(0, u64::saturating_add));
             let filled_rows =
@@ -109,8 +113,8 @@ impl fmt::Display for MixReport {
             if mix.hole_share >= LEAST_SHOWN_HOLES {
                 write!(
                     f,
-                    "\n  {:.1}% of those places are holes, which the shares leave out: samples that were dropped, or that \
-                     a source lacks to a multiple of --readers",
+                    "\n  {:.1}% of those places are holes, which the shares leave out: samples that were dropped or taken down, \
+                     or that a source lacks to a multiple of --readers",
                     100.0 * mix.hole_share
                 )?;
             }

@@ -50,7 +50,6 @@ impl ManifestPlace {
     pub fn open<E: From<CorpusError>>(
         &self,
         corpus: &CorpusSpec,
-        has_readers: bool,
         make: impl FnOnce() -> Result<Manifest, E>,
     ) -> Result<Manifest, E> {
         if let Some(name) = &corpus.view {
@@ -63,9 +62,7 @@ impl ManifestPlace {
                 None => {
                     shared.refuse_inside(&corpus.location)?;
                     let made = make()?;
-                    if has_readers {
-                        shared.leave_a_witness();
-                    }
+                    shared.leave_a_witness();
                     Ok(shared.publish(&made)?)
                 }
             },

@@ -1,7 +1,7 @@
 //! The files `MANIFEST.takedown-1`, `-2` and so on. Each is a drop that every job and view of the manifest has.
 //! See journal/takedowns.md.
 
-use std::{collections::HashSet, path::Path, slice};
+use std::{collections::HashSet, env, path::Path, slice};
 
 use anyhow::{Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, Manifest, Takedown, TakenSamples, quoted};
@@ -24,6 +24,10 @@ use crate::{
 pub const MOST_KEYS: usize = 1_000_000;
 /// What they may take in a job's record. Every job must have room for them, also one that keeps its record in etcd.
 const MOST_RECORD_BYTES: usize = 1_000_000;
+/// The variable by which the user says that a manifest has no takedowns. It counts only for keys that cannot tell.
+// It lets a job run on keys for the manifest alone. Off, since such a job misses any takedown. Set it where nobody
+// takes samples down. See "Keys that cannot see" in journal/takedowns.md.
+const NONE_VARIABLE: &str = "RESHUFFLE_NO_TAKEDOWNS";
 
 pub const BEYOND_THE_CAP: &str = "leave the samples out of a view, with `reshuffle index --block FILE --view NAME`, and begin jobs on that";
 
@@ -53,8 +57,8 @@ pub struct Takedowns {
     home: ManifestPlace,
     /// Beside each link on the way to the manifest, since it may be pointed at another, and last beside the manifest itself.
     places: Vec<ChangeFiles<Takedown>>,
-    /// What [`Self::read_if_allowed`] has warned of.
-    pub warning: Option<String>,
+    /// The last reading was denied the next file, and a listing showed that it does not exist.
+    goes_by_a_listing: bool,
 }
 
 impl Takedowns {
@@ -71,7 +75,7 @@ impl Takedowns {
         let places = names.map(ChangeFiles::beside).collect();
         let manifest = original.unwrap_or_else(|| manifest.clone());
         let home = manifest.through_links().pop().expect("a manifest has a place");
-        Self { manifest, home, places, warning: None }
+        Self { manifest, home, places, goes_by_a_listing: false }
     }
 
     /// The `--manifest` that the user has given.
@@ -84,28 +88,36 @@ impl Takedowns {
         takedowns.catch_up().map(|()| takedowns)
     }
 
-    /// As [`Self::read`], for a program that has always done with keys for the manifest alone. If these may read
-    /// nothing beside it, it warns, and goes by what it could read.
-    pub fn read_if_allowed(manifest: &ManifestPlace) -> Result<Self, CorpusError> {
-        let mut takedowns = Self::beside(manifest);
-        match takedowns.catch_up() {
-            Err(error) if error.awaits_other_keys() && takedowns.is_empty() && takedowns.is_hidden() => {
-                let line = format!("going on as if {manifest} had no takedowns: {error}");
-                logging::warning(takedowns.warning.insert(line));
-            }
-            outcome => outcome?,
-        }
-        Ok(takedowns)
-    }
-
-    /// Whether no listing shows that there are any.
-    fn is_hidden(&self) -> bool {
-        !self.manifest.numbers_beside(Takedown::STEM).is_ok_and(|it| it.is_some_and(|it| !it.is_empty()))
-    }
-
-    /// Reads the files that have been written since the last call.
+    /// Reads the files that have been written since the last call. Keys that are denied them go on only if a listing
+    /// shows that there is no other, or if the user has said that there is none.
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
-        self.places.iter_mut().try_for_each(ChangeFiles::catch_up)
+        self.goes_by_a_listing = false;
+        let denial = match self.places.iter_mut().try_for_each(ChangeFiles::catch_up) {
+            Err(error) if error.awaits_other_keys() => error,
+            outcome => return outcome,
+        };
+        let files = self.places.last().expect("a manifest has a place");
+        match is_listed_among_takedowns(&self.home, files.next_number())? {
+            Some(true) => Err(CorpusError::unusable(
+                files.next_file().to_string(),
+                "is a takedown that these keys may list, but not read",
+                "let them read all files whose names begin with the manifest's",
+            )),
+            Some(false) => {
+                self.goes_by_a_listing = true;
+                Ok(())
+            }
+            None if !self.is_empty() => Err(denial),
+            None if env::var_os(NONE_VARIABLE).is_some_and(|it| it == "1") => Ok(()),
+            None => Err(denial.followed_by(&format!(
+                "If no sample is taken down from this manifest, nor will be, you may set {NONE_VARIABLE}=1 instead"
+            ))),
+        }
+    }
+
+    /// The number that the next takedown will have, if these keys can learn of that only from a listing.
+    pub fn next_number_to_list(&self) -> Option<usize> {
+        self.places.last().map(ChangeFiles::next_number).filter(|_| self.goes_by_a_listing)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -226,7 +238,7 @@ impl Takedowns {
     /// For a launch on this manifest or view: its [drops](Self::drops). Fails if the job cannot have them.
     pub fn admit(place: &ManifestPlace, manifest: &Manifest, has_readers: bool) -> Result<Vec<SampleSet>> {
         // A launch with readers has already outlasted any denial, as it read the change files.
-        let read = || match if has_readers { Self::read(place) } else { Self::read_if_allowed(place) } {
+        let read = || match Self::read(place) {
             Err(error) if error.awaits_other_keys() => Ok(Err(error)),
             outcome => outcome.map(Ok),
         };
@@ -316,6 +328,16 @@ impl Takedowns {
     fn all(&self) -> Vec<&Takedown> {
         self.places.iter().rev().flat_map(ChangeFiles::entries).map(|it| it.1).collect()
     }
+}
+
+/// Whether a listing shows a takedown with this number or a later one. `None` if the keys may not list.
+pub fn is_listed_among_takedowns(
+    manifest: &ManifestPlace,
+    number: usize,
+) -> Result<Option<bool>, CorpusError> {
+    let Some(files) = manifest.numbers_beside(Takedown::STEM)? else { return Ok(None) };
+    let witnesses = manifest.numbers_beside(Takedown::WITNESS_STEM)?;
+    Ok(Some(files.into_iter().chain(witnesses.into_iter().flatten()).any(|it| it >= number)))
 }
 
 fn check_the_cap(keys: usize, earlier: &[SampleSet], new: &SampleSet) -> Result<(), Refused> {

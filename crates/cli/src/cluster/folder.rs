@@ -122,7 +122,7 @@ impl RunFolder {
             None => return self.own_manifest(spec, is_named, allow_for_changes),
             Some(GivenManifest::ToRead(place)) => (place, place.inspect(spec)?),
             Some(GivenManifest::Pinned(place)) => {
-                (place, place.open(spec, has_readers, || self.own_manifest(spec, true, allow_for_changes))?)
+                (place, place.open(spec, || self.own_manifest(spec, true, allow_for_changes))?)
             }
         };
         let recorded = self.recorded_corpus();
@@ -151,7 +151,7 @@ impl RunFolder {
             Takedowns::admit(place, &manifest, has_readers)?;
         } else {
             ensure!(
-                Takedowns::read_if_allowed(place)?.drops(&manifest)?.is_empty(),
+                Takedowns::read(place)?.drops(&manifest)?.is_empty(),
                 "this would deliver samples that are taken down from {place}; give a --view without them, which \
                  `reshuffle index --block FILE --view NAME` makes"
             );

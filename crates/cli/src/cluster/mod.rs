@@ -162,7 +162,11 @@ impl Cluster {
         };
         let is_new = folder.recorded_scheme().is_none() && workers_before.is_none();
         let adviser = Adviser::new(job, &manifest)?;
-        adviser.report_mixes(changed.iter().chain(&kept.own), is_new && nodes.etcd.urls()?.is_empty())?;
+        adviser.report_mixes(
+            changed.iter().chain(&kept.own),
+            &takedowns.unwrap_or_default(),
+            is_new && nodes.etcd.urls()?.is_empty(),
+        )?;
         let warnings = adviser.before_start(&nodes.workers, &[nodes.worker.disk_limit()], is_new)?;
         let masters = masters::addresses(nodes)?;
         let mut cluster = Self {

@@ -5,7 +5,7 @@
 //!
 //! | request | reply |
 //! |---|---|
-//! | none, at the start | the manifest's digest, its number of samples and a warning (or an absent field), or nothing without a manifest |
+//! | none, at the start | the manifest's digest and its number of samples, or nothing without a manifest |
 //! | `keys`, a cursor (empty at first) | the next cursor (absent at the end), and some keys in one field, with zero bytes between them |
 //! | `has`, keys | for each key, an empty field or an absent one |
 //! | `get`, keys | for each key, its sample or an absent field |
@@ -59,15 +59,12 @@ fn open(args: &Args) -> Result<(Inspector, Fields)> {
         return Ok((Inspector::without_manifest(&corpus.location, &corpus.index_options())?, Vec::new()));
     };
     let manifest = place.inspect(&corpus)?;
-    let takedowns = Takedowns::read_if_allowed(place)?;
+    let takedowns = Takedowns::read(place)?;
     let taken_down = SampleSet::union(&takedowns.apply_to(&manifest)?);
     let hidden = manifest.ids_if_chosen(&taken_down)?.len() as u64;
     let samples = (manifest.sizes().all_samples() - hidden).to_le_bytes();
     let inspector = Inspector::with_manifest(&corpus.location, &manifest, corpus.staging_root)?;
-    Ok((
-        inspector,
-        vec![Some(manifest.digest().into()), Some(samples.into()), takedowns.warning.map(String::into_bytes)],
-    ))
+    Ok((inspector, vec![Some(manifest.digest().into()), Some(samples.into())]))
 }
 
 fn answer(inspector: &mut Inspector, request: &[Vec<u8>]) -> Result<Fields> {

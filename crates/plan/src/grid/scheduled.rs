@@ -96,6 +96,15 @@ impl JobSpec {
         self.schedule().map_or(1.0, part)
     }
 
+    /// For each source, the part of its samples that has not been dropped.
+    pub fn kept_parts(&self) -> Vec<f64> {
+        let Some(grid) = &self.grid else { return Vec::new() };
+        let part = |(_, ids): (Source, std::ops::Range<u64>)| {
+            1.0 - grid.dropped_among(&ids) as f64 / (ids.end - ids.start).max(1) as f64
+        };
+        grid.sources_of(&self.sizes).into_iter().map(part).collect()
+    }
+
     /// For each source, the part of its rows' places that have a sample. The others are holes or were dropped.
     pub fn filled_parts(&self) -> Vec<f64> {
         let Some(grid) = &self.grid else { return Vec::new() };

@@ -16,7 +16,7 @@ use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, SampleSet, TakenDrops};
 use reshuffle_program::{
     pinning::{Lookout, ManifestPlace},
-    takedowns::Takedowns,
+    takedowns::{Takedowns, is_listed_among_takedowns},
 };
 
 /// Only a full reading notices files that have gone, or a gap among them.
@@ -92,7 +92,20 @@ struct Reading {
     version: u64,
     next_files: Vec<ManifestPlace>,
     next_witnesses: Vec<ManifestPlace>,
+    next_number_to_list: Option<usize>,
     outcome: Outcome,
+}
+
+impl Reading {
+    /// Whether the denial of the next file means, as it did at this reading, that there is none.
+    fn explains_a_denial(&self, manifest: &ManifestPlace, lookout: &mut Lookout) -> bool {
+        if let Some(next) = self.next_number_to_list {
+            return matches!(is_listed_among_takedowns(manifest, next), Ok(Some(false)));
+        }
+        // S3 denies a missing object to keys that may not list. It then denies the witness too, and serves the manifest.
+        lookout.finds_any(&self.next_witnesses).is_err_and(|it| it.is_denied())
+            && lookout.finds_any(slice::from_ref(manifest)).is_ok_and(|is_there| is_there)
+    }
 }
 
 impl Shared {
@@ -114,13 +127,9 @@ impl Shared {
             {
                 return Ok(drops.clone());
             }
-            // S3 denies a missing object to keys that may not list. It then denies the witness too, and serves the manifest.
             // The full proof takes many requests, which are left to the routine looks.
             (Err(error), Some(last))
-                if error.is_denied()
-                    && !look.is_thorough
-                    && lookout.finds_any(&last.next_witnesses).is_err_and(|it| it.is_denied())
-                    && lookout.finds_any(slice::from_ref(&place)).is_ok_and(|is_there| is_there) =>
+                if error.is_denied() && !look.is_thorough && last.explains_a_denial(&place, lookout) =>
             {
                 return last.outcome.clone();
             }
@@ -161,6 +170,7 @@ impl Shared {
             version: takedowns.version(),
             next_files: takedowns.next_files(),
             next_witnesses: takedowns.next_witnesses(),
+            next_number_to_list: takedowns.next_number_to_list(),
             outcome: outcome.clone(),
         });
         outcome

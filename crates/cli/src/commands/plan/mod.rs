@@ -27,6 +27,7 @@ use reshuffle_program::{
     indexing,
     mix_report::MixReport,
     pinning::ManifestPlace,
+    takedowns::Takedowns,
     units,
 };
 use reshuffle_wire::repair::RepairMode;
@@ -154,7 +155,12 @@ pub fn run(args: Args) -> Result<()> {
         ),
         error => error.into(),
     })?;
-    let mixes = MixReport::of(&job.spec);
+    let mixes = match args.corpus.manifest.as_ref().zip(corpus.manifest.as_ref()) {
+        Some((place, manifest)) if job.spec.schedule().is_some() => {
+            MixReport::of(&Takedowns::read(place)?.bind(&job.spec, manifest)?)
+        }
+        _ => MixReport::of(&job.spec),
+    };
     job.spec = job.spec.like_the_heaviest_mix();
     let warnings =
         warnings(&with_validation, job.key_bytes, &job.members, &[args.disk.into()], job.transport);
