@@ -150,7 +150,9 @@ def test_machines_must_have_the_same_rows_however_they_were_typed(site, line, sa
     machines = launch("--mix", "math=50,web=50,code=0@2ep", "--mix", "code=0.25,math=0,web=0.75")
     assert sources_of(train(machines, 2, samples)) == {"web", "math"}
     # A machine may be early for the relaunch that changes the mix.
-    early = site.start("c", *line, *FIRST, NODE_RANK=1, NNODES=2, MASTER_ADDR="127.0.0.1", RESHUFFLE_CORPUS="")
+    early = site.start(
+        "c", *line, *FIRST, NODE_RANK=1, NNODES=2, MASTER_ADDR="127.0.0.1", RESHUFFLE_CORPUS=""
+    )
     early.await_line("waiting for a head with this machine's settings")
     finish(machines)
 

@@ -130,8 +130,8 @@ def _checked(flags: Sequence[Place]) -> tuple[list[str], str | None, str]:
         raise ValueError("a private job stays on this machine, so it takes no --transport multicast")
     if is_url(taken.get("--manifest", "")):
         raise ValueError(
-            "a private job works on a copy of its --manifest; download it with the files beside it, which have "
-            "its takedowns, and give its path"
+            "a private job works on a copy of its --manifest; download it with the files beside it, "
+            "which have its takedowns, and give its path"
         )
     view = taken.get("--view")
     words = [f"--transport={transport}", *words, *([] if view is None else [f"--view={view}"])]
