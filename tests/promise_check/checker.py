@@ -12,6 +12,7 @@ import sys
 
 from draws import Draws
 from launch_draws import LaunchDraws
+from mixes import MixedDraws
 
 RULES = {
     "right_bytes": "B1 B2",
@@ -44,6 +45,7 @@ RULES = {
     "stands_still": "D34 D194 D195 D207",
     "same_steps": "G2 G3",
     "by_weight": "G8 G9",
+    "by_mix": "P10 P14",
     "corpus_is_kept": "G10 G11 G21",
     "erased": "G12",
     "trained_once": "D20 D66 D68",
@@ -571,6 +573,10 @@ class ReadersChecker(Draws, Checker):
     """Judges such a job if it has readers."""
 
 
+class MixesChecker(MixedDraws, ReadersChecker):
+    """Judges such a job under `--mix`."""
+
+
 class LaunchChecker(Record):
     """Judges a job under `reshuffle run`."""
 
@@ -693,6 +699,9 @@ class LaunchChecker(Record):
                 yield rule, start, f"the launch was a {expect['outcome']}, and its exit codes were {codes}"
         for refusal in self.of["refused"]:
             yield "launch_goes_on", refusal["t"], "a change was refused, though the launch went on"
+        for it in self.of["could_not_tell"]:
+            if not it["asks_for_replace"]:
+                yield "launch_goes_on", it["t"], "the launch ended, and did not ask for --replace"
         for left in self.of["left"]:
             yield "nothing_left", left["t"], f"{left['host']} still runs {left['processes']}"
         for exit in self.of["exit"]:
@@ -709,6 +718,8 @@ def checker_for(events):
         return (LaunchDrawsChecker if settings.get("readers") or settings.get("stage") else LaunchChecker)(
             events
         )
+    if settings.get("mixes"):
+        return MixesChecker(events)
     return (ReadersChecker if settings.get("readers") else Checker)(events)
 
 

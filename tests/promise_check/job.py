@@ -18,6 +18,7 @@ import threading
 import time
 from pathlib import Path
 
+import mixes
 import views
 from bad_rows import write_shards
 from reader_jobs import Curator
@@ -60,6 +61,12 @@ def command(*argv, timeout):
 def etcd_argv(folder):
     urls = ["--listen-client-urls", ETCD, "--advertise-client-urls", ETCD]
     return ["etcd", "--data-dir", folder, *urls, "--log-level", "error"]
+
+
+def fail_calls(pid, calls, effect):
+    """Returns a process, during whose life those system calls have that effect, in strace's words."""
+    inject = ["-e", f"trace={calls}", "-e", f"inject={calls}:{effect}"]
+    return subprocess.Popen(["strace", "-qq", "-f", "-o", os.devnull, *inject, "-p", str(pid)])
 
 
 def mounts_of(process):
@@ -312,7 +319,7 @@ class Job:
             corpus += self.row_flags * self.rng.randrange(2) + ["--staging", folder] * (host[0] == "s")
         master = ["--master", self.addresses()]
         readers = ["--readers", s["readers"], "--rounds", s["rounds"]] * bool(s["readers"])
-        weights = [f"--repeat={source}={weight}" for source, weight in (s["weights"] or {}).items()]
+        weights = mixes.flags(s)
         if host == self.liar:
             master[1] = ",".join(f"{IP[host]}:{7500 + i}" for i in range(len(self.masters)))
         flags = {
@@ -343,6 +350,8 @@ class Job:
                 folder,
                 *master,
                 *(["--disk", self.disk] if self.disk else self.own_spares.get(host, [])),
+                # A worker may come back to a file that it had written in the other way.
+                *["--direct-writes-from=1"] * (s["direct_writes"] and random.random() < 0.8),
             ],
         }[host[0]]
         job = ["--job", name] * (self.begins_named or host not in self.outdated)
@@ -392,11 +401,9 @@ class Job:
         sh(*f"tc qdisc replace dev {host} root tbf rate {mbit}mbit burst 64k limit 256k".split())
 
     def fail_disk(self, host, calls, effect):
-        """These system calls of the node fail or stall, until `end_tools`. `effect` is in strace's words."""
+        """These system calls of the node fail or stall, until `end_tools`."""
         if node := self.nodes.get(host):
-            inject = ["-e", f"trace={calls}", "-e", f"inject={calls}:{effect}"]
-            argv = ["strace", "-qq", "-f", "-o", os.devnull, *inject, "-p", str(node.pid)]
-            self.tools.append(subprocess.Popen(argv))
+            self.tools.append(fail_calls(node.pid, calls, effect))
 
     def cover_corpus(self, host, hangs):
         """The node's reads of the corpus hang or fail, until `end_tools`."""

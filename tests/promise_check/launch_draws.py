@@ -2,6 +2,7 @@
 
 import collections
 
+import mixes
 from draws import source_of, times_an_epoch
 from lineages import Breach, Draws, GlobalBatches, PaddedEpochs, Streams
 from tokens import BUFFER, MOST_TOKENS
@@ -31,6 +32,13 @@ class LaunchDraws:
     def has_reached(self, t, epoch, change):
         return epoch + self.offset_at(t) >= change["from_epoch"] + self.offset_at(change["t"])
 
+    def line_at(self, t):
+        """How often the mixes had been changed."""
+        return sum(it["t"] <= t for it in self.of["new_mix"])
+
+    def draws_of(self, line, references):
+        return [it for it in references if it.get("line", 0) == line]
+
     def judge_for(self, references):
         draws = {
             it["epoch"]: Draws(
@@ -54,10 +62,12 @@ class LaunchDraws:
         for of in self.jobs():
             if not of["draws"]:  # The job has hung, which another rule reports.
                 continue
-            judge = self.judge_for(of["draws"])
-            held = {None: judge.first}
+            lines = range(len(self.of["new_mix"]) + 1)
+            judges = [self.judge_for(self.draws_of(line, of["draws"])) for line in lines]
+            held = {None: judges[0].first}
             for step in of["step"]:
                 t = step["t"]
+                judge = judges[self.line_at(t)]
                 if step["before"] not in held:
                     yield "trained_once", t, "a step began with weights that no step of this job had made"
                 state, held[step["after"]] = held.get(step["before"]), None  # Say nothing of what descends.
@@ -74,7 +84,7 @@ class LaunchDraws:
                         yield breach.args[0], t, breach.args[1]
             for goal in of["goal"]:
                 ends = [held.get(weights) for weights in self.final_weights(goal)]
-                if not ends or not all(judge.ends_on(it, goal["epochs"]) for it in ends if it):
+                if not ends or not all(judges[-1].ends_on(it, goal["epochs"]) for it in ends if it):
                     yield "all_epochs", goal["t"], f"the weights did not end on {goal['epochs']} epochs"
 
     def without_dropped(self, step):
@@ -84,7 +94,7 @@ class LaunchDraws:
 
     def check_draws(self):
         """What the steps were held to is itself the corpus, with its weights and its confirmed changes."""
-        for it in self.of["draws"]:
+        for it in () if self.settings.get("mixes") else self.of["draws"]:
             t, counts = it["t"], collections.Counter(it["keys"])
             later = {key for add in self.of["offered"] for key in add["keys"]}
             unsure = {key for change in self.of["corpus"] if change["code"] != 0 for key in change["keys"]}
@@ -100,6 +110,21 @@ class LaunchDraws:
                     rule = "corpus_is_kept" if key in later or key not in keys else "partition"
                     yield rule, t, f"epoch {it['epoch']} draws {key} {counts[key]} times"
                     break
+
+    def check_mixes(self):
+        """What the steps were held to has each line's shares, and a new mix has changed no earlier epoch."""
+        first = [{"epoch": 0, "mixes": self.settings["mixes"]}] if self.settings.get("mixes") else []
+        before = {}
+        for number, line in enumerate(first + self.of["new_mix"]):
+            draws = {it["epoch"]: it for it in self.draws_of(number, self.of["draws"])}
+            counts = {epoch: collections.Counter(it["keys"]) for epoch, it in draws.items()}
+            readers = self.settings["readers"]
+            for epoch, text in mixes.breaches(line["mixes"], readers, counts, self.keys, set()):
+                yield "by_mix", draws[epoch]["t"], text
+            for epoch in draws.keys() & before.keys():
+                if epoch < line["epoch"] and draws[epoch]["keys"] != before[epoch]["keys"]:
+                    yield "by_mix", line["t"], f"a mix at epoch {line['epoch']} has changed epoch {epoch}"
+            before = draws
 
     def check_drops(self):
         """A dropped sample may come until the ranks restart or reach its `from_epoch`, or from a buffer."""
@@ -121,6 +146,10 @@ class LaunchDraws:
                 other = last.get(start := (step["before"], str(step["layout"])), step)
                 since = self.launch_at(other["t"])
                 has_changed = any(since < it["t"] and it["began"] < step["t"] for it in self.of["corpus"])
+                has_changed |= any(
+                    other["t"] < it["t"] < step["t"] and it["epoch"] <= max(step["epochs"]) + 1
+                    for it in self.of["new_mix"]
+                )
                 if other["after"] != step["after"] and not has_changed:
                     text = f"the step at {other['t']:.3f} began at the same state, and had other batches"
                     yield "same_batches", step["t"], text

@@ -17,7 +17,7 @@ def slice_of(folder, epoch, *flags):
 
 
 @contextlib.contextmanager
-def record_of(site):
+def record_of(site, line):
     """That of a new job with the same flags, which no fault has touched. Only the job's own has changes."""
     if site.curator:
         keys = ["--credentials", site.root / "keys"]
@@ -27,7 +27,7 @@ def record_of(site):
         return
     folder = site.root / f"reference-{time.monotonic()}"
     with (site.root / "reference.log").open("a") as log:
-        argv = ["reshuffle", "up", "--dir", folder, "--workers", "1", *site.job_flags()]
+        argv = ["reshuffle", "up", "--dir", folder, "--workers", "1", *site.job_flags(line)]
         job = subprocess.Popen(argv, stdout=log, stderr=log)
     try:
         assert until(lambda: time.sleep(0.3) or slice_of(folder, 0), 60), "the reference job did not start"
@@ -38,16 +38,17 @@ def record_of(site):
 
 
 def note_draws(site):
-    """Of each epoch that the latest job has trained on. For some of those in which it has resumed, also
-    where each step begins.
+    """Of each epoch that the latest job has trained on, under each of its lines of mixes. For some of those
+    in which it has resumed, also where each step begins.
     """
     if not (site.settings["readers"] or site.settings["stage"]) or not (steps := site.steps()):
         return
     resumed = sorted({it["epoch"] for last, it in itertools.pairwise(steps) if it["t"] > last["t"] + 2})
     in_detail = site.rng.sample(resumed, min(4, len(resumed))) if site.settings.get("by_steps") else []
-    with record_of(site) as slice_at:
-        for epoch in range(max(it["epoch"] for it in steps) + 4):
-            keys, starts = slice_at(epoch), []
-            while epoch in in_detail and (rest := slice_at(epoch, "--from-step", len(starts))):
-                starts.append([len(starts), len(keys) - len(rest)])
-            site.note("draws", epoch=epoch, keys=keys, starts=starts)
+    for number, line in enumerate(site.lines):
+        with record_of(site, line) as slice_at:
+            for epoch in range(max(max(it.get("epochs", [it["epoch"]])) for it in steps) + 4):
+                keys, starts = slice_at(epoch), []
+                while epoch in in_detail and (rest := slice_at(epoch, "--from-step", len(starts))):
+                    starts.append([len(starts), len(keys) - len(rest)])
+                site.note("draws", line=number, epoch=epoch, keys=keys, starts=starts)

@@ -16,9 +16,10 @@ import time
 from pathlib import Path
 
 import launch_references
+import mixes
 import views
 from checker import load
-from job import ETCD, IP, NAME, WORKERS, Disk, command, etcd_argv, sh, write_corpus
+from job import ETCD, IP, NAME, WORKERS, Disk, command, etcd_argv, fail_calls, sh, write_corpus
 from reader_jobs import Curator
 from rounds import until
 from store import Store
@@ -31,6 +32,8 @@ BOUND_S = 150  # PyTorch's own timeouts, of 30 s, may follow each other.
 
 
 def settings_for(frameworks, base, rng):
+    if base["mixes"]:  # These two cannot take a batch sampler, which mixes need on changing machines.
+        frameworks = [it for it in frameworks if it not in ("ddp", "transformers")]
     framework = rng.choice([it for it in frameworks if it not in STAGES or not base["upgrade_from"]])
     settings = {"framework": framework, "masters": rng.choice([1, 1, 2, 3])}
     # The first launch that has a `--job`. Any after launch 1 adopts the job.
@@ -42,7 +45,7 @@ def settings_for(frameworks, base, rng):
         settings["on_error"] = rng.choice(["raise", "skip", "replace"])
     if base["readers"]:
         settings["by_steps"] = (
-            framework in ("epoch_loader", "accelerate", "lightning") and rng.random() < 0.85
+            framework in ("epoch_loader", "accelerate", "lightning") and (rng.random() < 0.85 or bool(base["mixes"]))
         )
         settings["readers"] = rng.choice([15, 16, 24]) if settings["by_steps"] else 24
         if not settings["by_steps"] and framework not in STAGES:
@@ -74,6 +77,7 @@ class Site:
         self.has_room = True
         self.evict_after_s = EVICT_AFTER_S
         self.seed, self.order, self.begins_anew, self.began = settings["seed"], [], False, 0
+        self.lines = [settings["mixes"]]  # The launches have had these mixes, in this order.
 
     def __enter__(self):
         corpus, self.row_flags = write_corpus(self.root / "corpus", self.settings, self.rng)
@@ -130,10 +134,10 @@ class Site:
             + views.flags(s)
         )
 
-    def job_flags(self):
+    def job_flags(self, line=None):
         """All that decides the slices."""
         s = self.settings
-        flags = [f"--repeat={name}={weight}" for name, weight in (s["weights"] or {}).items()]
+        flags = mixes.flags(s, line or self.lines[-1])
         flags += [f"--seed={self.seed}", *(f"--{it}={s[it]}" for it in ["transport", "scheme", "spare"])]
         flags += [f"--readers={s['readers']}", f"--rounds={s['rounds']}"] * bool(s["readers"])
         return self.selection() + flags + self.order
@@ -177,6 +181,7 @@ class Site:
         settings, store = self.settings, self.hosts[0]
         flags = f"--evict-after {self.evict_after_s}s --launch-timeout {LAUNCH_TIMEOUT_S}s"
         flags += "".join(f" --{name} {settings['masters']}" for name in ["masters", "senders", "relays"])
+        flags += " --direct-writes-from 1" * settings["direct_writes"]
         if self.store:
             flags = re.sub(r"--senders \d+", "--senders auto", flags)
         flags += f" --etcd {ETCD}" * settings["etcd"] + f" --head {self.head}" * (self.head != store)
@@ -267,12 +272,16 @@ class Site:
         code, out, _ = self.command("status", self.addresses(), "--json", timeout=20)
         return json.loads(out)["epochs"] if code == 0 else []
 
+    def logs(self):
+        """Of the latest launch."""
+        return [(self.root / f"{host}.log").read_text().rpartition("--- launch")[2] for host in self.hosts]
+
     def steps(self):
         """Those of the latest job."""
         events = load(self.root / "record.jsonl")
         return [it for it in events if it["kind"] == "step" and it["t"] > self.began]
 
-    def goes_on_or_ends(self):
+    def goes_on_or_ends(self, only_for_replace=False):
         """Either will do. The machines are then launched again."""
         wanted = self.epochs() + 2
         until(lambda: time.sleep(0.1) or self.has_ended() or self.epochs() >= wanted, BOUND_S)
@@ -280,6 +289,8 @@ class Site:
             preempted(self)
         else:
             self.ends("failure", bound=1)
+            if only_for_replace:
+                self.note("could_not_tell", asks_for_replace=any("--replace" in it for it in self.logs()))
             self.launch()
 
     def ends(self, outcome, hosts=None, bound=BOUND_S):
@@ -458,11 +469,17 @@ def lost_in_a_wait(site):
 
 
 def lost_at_the_start(site):
+    earlier, had_a_master = set(site.hosts), {it for it in site.hosts if nodes_of("master", [it])}
     preempted(site)
     time.sleep(site.rng.uniform(0, 6))
     site.cut_power(host := site.rng.choice(site.hosts))
+    # A known issue: the earlier launch may be going on behind a partition, for all that the rest can tell.
+    is_minority = 2 * len(earlier & set(site.hosts) - {host}) < len(earlier)
+    cannot_tell = host in had_a_master and is_minority and not site.settings["etcd"]
     if host == site.head != site.hosts[0]:  # Whether the others can go on depends on how far they had come.
         site.goes_on_or_ends()
+    elif cannot_tell and site.settings["is_elastic"] and host != site.hosts[0]:
+        site.goes_on_or_ends(only_for_replace=True)
     else:
         recover(site, host)
 
@@ -634,7 +651,7 @@ def second_job(site):
     )
     site.stop()
     launch_references.note_draws(site)
-    logs = [(site.root / f"{host}.log").read_text().rpartition("--- launch")[2] for host in site.hosts]
+    logs = site.logs()
     offset = (
         0 if has_new_seed else max(map(int, re.findall(r"--epoch-offset (\d+)", "".join(logs))), default=0)
     )
@@ -672,6 +689,57 @@ def second_job(site):
         )
 
 
+def disk_fails(site):
+    """For some seconds, a worker's reads, writes or syncs fail."""
+    calls = site.rng.choice(["fsync,fdatasync", "pwrite64,pwritev,fallocate", "pread64,preadv"])
+    effect, host = site.rng.choice(["error=EIO", "error=EIO:when=1+3"]), site.rng.choice(list(site.runs))
+    site.note("fault", what=f"{calls}: {effect}", hosts=[host])
+    for pid in nodes_of("worker", [host]):
+        tracer = fail_calls(pid, calls, effect)
+        time.sleep(site.rng.choice([1, 3]))
+        tracer.kill()
+        tracer.wait()
+
+
+def ends_abruptly(site):
+    """Perhaps amid a fault of a disk. Some machines come back blank."""
+    site.rng.choice([disk_fails, samples_damaged, node_dies])(site)
+    if site.rng.random() < 0.5:
+        site.cut_power(*site.runs)
+        site.plug_in()
+    else:
+        site.note("fault", what="SIGKILL", hosts=list(site.runs))
+        send([run.pid for run in site.runs.values()], signal.SIGKILL)
+        site.ends("failure")
+    for host in MACHINES:
+        if site.rng.random() < 0.15:
+            site.wipe(host)
+
+
+def new_mix(site):
+    """A relaunch changes the mix of an epoch that the disks hold. In a branch they have also released it,
+    and trainers have gone past it. Nodes and disks fail as the new launch begins.
+    """
+    checkpoints, kept = site.root / "checkpoints", site.root / "kept-checkpoints"
+    ends_abruptly(site)
+    # A stream's buffer may have begun the next epoch.
+    begun = max(max(it.get("epochs", [it["epoch"]])) for it in site.steps()) + bool(site.settings["stage"])
+    if site.rng.random() < 0.5:
+        shutil.copytree(checkpoints, kept)
+        site.launch()
+        if not (site.goes_on() and site.goes_on()):
+            return
+        ends_abruptly(site)
+        shutil.rmtree(checkpoints)
+        kept.rename(checkpoints)
+    site.lines.append(sorted((dict(site.lines[-1]) | {begun + 1: mixes.draw_rows(site.rng)}).items()))
+    site.note("new_mix", epoch=begun + 1, mixes=site.lines[-1])
+    site.launch()
+    until(lambda: time.sleep(0.2) or site.has_a_command(), BOUND_S)
+    time.sleep(site.rng.uniform(0, 8))
+    site.rng.choice([disk_fails, samples_damaged, node_dies])(site)
+
+
 def upgrade(site):
     """The first launch is an earlier version's. Machines that it had bring its folders to later ones."""
     site.rng.choice([preempted, blackout])(site)
@@ -701,6 +769,7 @@ ROUNDS = {
     corpus_changes: 14,
     bad_files_dropped: 4,
     second_job: 3,
+    new_mix: 25,
 }
 
 
@@ -712,7 +781,9 @@ def suits(play, settings):
     if play is standby_missed_the_launch:
         return settings["masters"] > 1 and not settings["etcd"]
     if play is second_job:
-        return settings["readers"] or settings["transport"] == "peers"
+        return (settings["readers"] or settings["transport"] == "peers") and not settings["mixes"]
+    if play is new_mix:
+        return settings["mixes"]
     return play not in (corpus_changes, bad_files_dropped) or settings["changes"]
 
 

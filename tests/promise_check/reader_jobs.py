@@ -60,9 +60,8 @@ class Curator:
         self.unchosen = sorted(set(files) - self.first)
 
     def change(self, masters=None, drops=()):
-        adds = (
-            not drops and not self.job.settings["view"] and self.additions < 4 and self.job.rng.random() < 0.4
-        )
+        may_grow = not (self.job.settings["view"] or self.job.settings["mixes"]) and self.additions < 4
+        adds = not drops and may_grow and self.job.rng.random() < 0.4
         change = self.addition() if adds else self.removal(drops)
         if not self.put(*change, masters):
             self.unconfirmed.append(change)

@@ -12,6 +12,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import mixes
 import views
 from job import EVICT_AFTER, NEW_MACHINE, OWN_DISK, RANKS, SIZE, WORKERS, sh
 
@@ -96,7 +97,8 @@ def restart_trainers(job, how):
         job.start_trainers(WORKERS, now["epoch"], members=job.members, early=early)
     elif job.settings["readers"]:
         epoch = (job.whole_releases(0) or [[0]])[-1][0]
-        step = rng.randint(1, job.settings["samples"] // job.settings["readers"])
+        s = job.settings
+        step = rng.randint(1, mixes.EPOCH_STEPS if s["mixes"] else s["samples"] // s["readers"])
         job.start_trainers(WORKERS, epoch, str(step), members=job.members, early=early)
     elif whole := job.whole_releases(0):
         epoch, after, members = release = whole[-1]

@@ -17,6 +17,7 @@ from pathlib import Path
 
 import checker
 import job as sandbox
+import mixes
 import reader_jobs
 import rounds
 import selftest
@@ -57,14 +58,25 @@ def settings_for(args, rng):
         "weights": None,
         "changes": False,
         "stage": None,
+        "mixes": None,
     }
     if args.readers is not None:
         settings |= reader_jobs.settings_for(args.readers or reader_jobs.KINDS, settings, args.members, rng)
+    if args.mix:
+        settings |= {"samples": 601, "size": 12_000, "changes": settings["changes"] and not args.launches}
+        settings |= mixes.settings_for(settings)
     if args.launches:
         settings |= launches.settings_for(args.frameworks, settings, rng)
+    if args.tiles:
+        # Each of one member more still has the 8 MiB from which a slice lies in tiles.
+        settings |= {"samples": 1501 * (args.members + 1), "size": 6000, "rate": "800Mbit", "disk": None}
+        settings["spare"] = max(1, settings["spare"])
     # A generator of its own leaves a seed's other settings as they are.
     is_drawn = random.Random(f"bad rows {settings['seed']}").random() < 0.2
-    settings["bad_rows"] = (args.bad_rows or is_drawn) and not (settings["changes"] or args.upgrade_from)
+    has_files = settings["changes"] or args.upgrade_from or args.tiles
+    settings["bad_rows"] = (args.bad_rows or is_drawn) and not has_files
+    is_drawn = random.Random(f"direct writes {settings['seed']}").random() < 0.3
+    settings["direct_writes"] = (args.direct_writes or is_drawn) and not args.upgrade_from
     is_drawn = random.Random(f"view {settings['seed']}").random() < 0.25
     settings["view"] = (args.view or is_drawn) and not args.upgrade_from
     settings["has_store"] = args.automatic_senders and args.readers is None and not args.upgrade_from
@@ -165,6 +177,9 @@ def main():
         "--bad-rows", action="store_true", help="malformed JSONL lines, in every job whose corpus is fixed"
     )
     parser.add_argument("--view", action="store_true", help="every job is on a view of a larger corpus")
+    parser.add_argument("--mix", action="store_true", help="every job has readers, and shares that change")
+    parser.add_argument("--direct-writes", action="store_true", help="past the page cache, in every job")
+    parser.add_argument("--tiles", action="store_true", help="slices that peers lay out in tiles")
     parser.add_argument(
         "--upgrade-from", metavar="BIN", help="has an earlier `reshuffle` and `python`, which begin each job"
     )
@@ -184,6 +199,10 @@ def main():
     )
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     args = parser.parse_args()
+    if args.mix and args.readers is None:
+        args.readers = []
+    if args.tiles and (args.transport != "peers" or args.mix or args.large_samples):
+        parser.error("--tiles needs --transport peers, and goes with neither --mix nor --large-samples")
     if args.readers is not None and (args.upgrade_from or args.large_samples):
         parser.error("--readers goes with neither --upgrade-from nor --large-samples")
     os.environ["PATH"] += ":/usr/sbin:/sbin"

@@ -271,6 +271,32 @@ def doctored_batches():
     ]
 
 
+def doctored_mixes():
+    """An epoch has two rows, and so half of the samples."""
+    line, steps = [(0, {"train": 2})], list(zip(KEYS[::2], KEYS[1::2], strict=True))
+
+    def mixed(*epochs):
+        events = with_readers(*(it for i, rows in enumerate(epochs) for it in stepped(10 * i + 10, i, rows)))
+        events[0]["settings"] |= {"mixes": line}
+        return events
+
+    def relaunched(first, second, epoch=0):
+        lines = [(0, 0, KEYS[:4]), (0, 1, KEYS[4:]), (1, 0, first), (1, 1, second)]
+        draws = [event("draws", 90, line=it, epoch=epoch, keys=keys, starts=[]) for it, epoch, keys in lines]
+        job, launch, *_ = launched_draws(mixes=line)
+        return [job, launch, event("new_mix", 5, epoch=epoch, mixes=line), *draws]
+
+    return [
+        (None, mixed(steps[:2], steps[2:], steps[1:3])),
+        ("by_mix", mixed(steps[:2], steps[1:3])),
+        ("by_mix", mixed(steps[:1])),
+        ("by_mix", mixed(steps[:3])),
+        (None, relaunched(KEYS[4:], KEYS[:4])),
+        ("by_mix", relaunched(KEYS[4:], KEYS[:4], epoch=1)),
+        ("by_mix", relaunched(KEYS[:4], KEYS[3:7], epoch=1)),
+    ]
+
+
 def doctored_streams():
     def streamed(change=lambda tokens: tokens, skipped=0, again=None):
         """Three epochs, each longer than a buffer. `change` gets the tokens of the first one's last step."""
@@ -394,6 +420,8 @@ def main():
         ("all_epochs", [it for it in launched() if it["kind"] != "finished"]),
         ("known_errors", [*launched(), event("error", 8, host="w0", error="SliceExpired", text="")]),
         ("launch_goes_on", [*launched(), event("expect", 5, rule="launch_goes_on", bound=10)]),
+        (None, [*launched(), event("could_not_tell", 8, asks_for_replace=True)]),
+        ("launch_goes_on", [*launched(), event("could_not_tell", 8, asks_for_replace=False)]),
         ("launch_ends", launched(code=1)),
         (None, [*launched(), event("place", 8, host="w4", expected="w1", found="w1")]),
         ("right_place", [*launched(), event("place", 8, host="w4", expected="w1", found="w4")]),
@@ -403,6 +431,7 @@ def main():
         ("nothing_left", [*launched(), event("left", 22, host="w0", processes=["python"])]),
         *doctored_draws(),
         *doctored_batches(),
+        *doctored_mixes(),
         *doctored_streams(),
     ]
     failures = len(set(RULES) - {rule for rule, _ in doctored})

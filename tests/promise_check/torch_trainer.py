@@ -22,6 +22,7 @@ from types import SimpleNamespace
 import numpy as np
 import torch
 import torch.distributed as dist
+from mixes import BATCH_STEPS
 from tokens import BUFFER, MOST_TOKENS, is_filtered, tokens_of
 from torch.utils.data import DataLoader
 
@@ -138,7 +139,7 @@ class Counter(torch.optim.Optimizer):
                 "ranks": ranks,
                 "batches": batches,
                 "batch_steps": self.plan.steps,
-                "tail": self.plan.tail,
+                "tail": "pad" if SETTINGS["mixes"] else self.plan.tail,  # Under mixes "drop" pads too.
             }
             note("step", before=before, after=self.model.name(), places=places, epoch=epoch, **shape)
             if self.epoch not in (None, epoch):
@@ -273,6 +274,7 @@ def with_lightning(model, optimizer, loader, held_out, plan):
         num_nodes=int(os.environ["GROUP_WORLD_SIZE"]),
         strategy="ddp",
         max_epochs=plan.epochs,
+        max_steps=10**9 if SETTINGS["mixes"] else -1,
         accumulate_grad_batches=plan.accumulation,
         callbacks=[saves, *[OnExceptionCheckpoint(SAVED, "last")] * plan.saves_when_hit],
         limit_val_batches=float(held_out is not None),
@@ -434,7 +436,7 @@ def make_plan():
     return SimpleNamespace(
         epochs=int(goal.read_text()) if goal.exists() else 100_000,
         batch=readers // dist.get_world_size() if readers else random.choice([3, 8, 16]),
-        steps=random.choice([3, 4, 7]),
+        steps=random.choice(BATCH_STEPS if SETTINGS["mixes"] else [3, 4, 7]),
         tail=random.choice(["drop", "pad"]) if SETTINGS.get("by_steps") or SETTINGS["stage"] else "pad",
         loaders=random.choice([0, 0, 2]),
         accumulation=1 if IS_EARLIER else random.choice([1, 1, 2, 3]),
