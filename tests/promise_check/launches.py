@@ -44,8 +44,8 @@ def settings_for(frameworks, base, rng):
         settings |= {"stage": framework, "has_a_laggard": rng.random() < 0.25}
         settings["on_error"] = rng.choice(["raise", "skip", "replace"])
     if base["readers"]:
-        settings["by_steps"] = (
-            framework in ("epoch_loader", "accelerate", "lightning") and (rng.random() < 0.85 or bool(base["mixes"]))
+        settings["by_steps"] = framework in ("epoch_loader", "accelerate", "lightning") and (
+            rng.random() < 0.85 or bool(base["mixes"])
         )
         settings["readers"] = rng.choice([15, 16, 24]) if settings["by_steps"] else 24
         if not settings["by_steps"] and framework not in STAGES:
@@ -691,7 +691,7 @@ def second_job(site):
 
 def disk_fails(site):
     """For some seconds, a worker's reads, writes or syncs fail."""
-    calls = site.rng.choice(["fsync,fdatasync", "pwrite64,pwritev,fallocate", "pread64,preadv"])
+    calls = site.rng.choice(["fsync,fdatasync", "pwrite64,pwritev,io_submit,fallocate", "pread64,preadv"])
     effect, host = site.rng.choice(["error=EIO", "error=EIO:when=1+3"]), site.rng.choice(list(site.runs))
     site.note("fault", what=f"{calls}: {effect}", hosts=[host])
     for pid in nodes_of("worker", [host]):

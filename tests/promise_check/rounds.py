@@ -395,7 +395,7 @@ def breaks_down(job):
     name = job.rng.choice(job.members)
     if job.rng.random() < 0.5:
         fault(job, "writes fail for good", [name])
-        job.fail_disk(name, "pwrite64,pwritev,fsync,fdatasync", "error=EIO")
+        job.fail_disk(name, "pwrite64,pwritev,io_submit,fsync,fdatasync", "error=EIO")
     else:
         split(job, [name], [host for host in job.hosts if host not in (name, *job.masters)])
     job.note("broken", worker=name)
@@ -626,7 +626,11 @@ def failing_disk(job):
     """For some seconds, the reads, writes or syncs of one or two nodes fail or stall: all, or some."""
     rng = job.rng
     for host in rng.sample([job.leader()[0], *job.members[:3]], rng.randint(1, 2)):
-        syncs, writes, reads = "fsync,fdatasync", "pwrite64,pwritev,fallocate,ftruncate", "pread64,preadv"
+        syncs, writes, reads = (
+            "fsync,fdatasync",
+            "pwrite64,pwritev,io_submit,fallocate,ftruncate",
+            "pread64,preadv",
+        )
         calls = rng.choice([syncs, syncs, writes, reads, f"{syncs},{writes},{reads}"])
         effect = rng.choice(
             ["error=EIO", "error=EIO", "error=EIO:when=1+3", "error=ENOSPC", "delay_enter=3s"]

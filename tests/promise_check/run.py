@@ -70,7 +70,10 @@ def settings_for(args, rng):
     if args.tiles:
         # Each of one member more still has the 8 MiB from which a slice lies in tiles.
         settings |= {"samples": 1501 * (args.members + 1), "size": 6000, "rate": "800Mbit", "disk": None}
-        settings["spare"] = max(1, settings["spare"])
+        settings |= {"spare": max(1, settings["spare"]), "scheme": "uncoded"}
+    if args.direct_writes:
+        # Only a stretch of 256 KiB is written directly, and a small corpus has few of those.
+        settings |= {"size": max(settings["size"], 48_000_000 // settings["samples"]), "rate": "800Mbit"}
     # A generator of its own leaves a seed's other settings as they are.
     is_drawn = random.Random(f"bad rows {settings['seed']}").random() < 0.2
     has_files = settings["changes"] or args.upgrade_from or args.tiles
