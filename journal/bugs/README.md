@@ -349,6 +349,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`--replace` stopped a launch, and was then refused](launches/replace-stopped-a-launch-for-nothing.md)
 - [The batch script deleted its credentials under a preempted job](launches/the-batch-script-deleted-its-credentials.md)
 - [Two arrivals gave a job an id that no launch could follow](launches/two-arrivals-poisoned-launch-ids.md)
+- [`run` outlived the thread that looks at the masters](launches/run-outlived-its-lookout.md)
 
 ## A worker and its disk
 

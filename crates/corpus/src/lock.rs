@@ -193,7 +193,7 @@ impl Lease {
         let renew =
             move || file.write_all_at(&Renewal::now().after(token), 0).and_then(|()| file.sync_data());
         renew().inspect_err(|_| _ = fs::remove_file(path))?;
-        let renewer = thread::spawn(move || {
+        let renewer = reshuffle_threads::spawn(move || {
             while ended.recv_timeout(RENEW_EVERY) == Err(RecvTimeoutError::Timeout) {
                 _ = renew();
             }

@@ -122,7 +122,7 @@ impl Earlier {
 /// Keeps asking the silent masters of the `last` launch to end it. A master of another version cannot obey, so the
 /// user is told to stop it. This launch goes on, since that answer names no job and may be a stranger's.
 fn end_once_in_reach(last: LastLaunch, operator: Security) {
-    thread::spawn(move || {
+    reshuffle_threads::spawn(move || {
         let mut was_refused = false;
         loop {
             thread::sleep(last.pause(ASK_TO_END_EVERY));

@@ -62,11 +62,11 @@ impl Fence {
         let (etcd, security) = (launch.args.etcd_of(start.job.id)?, launch.security.clone());
         let (record, (send, findings)) = (launch.record_of(start), mpsc::channel());
         let (id, from_etcd, (ask_etcd, questions)) = (start.launch, send.clone(), mpsc::sync_channel(1));
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             questions.iter().try_for_each(|()| from_etcd.send((uptime(), by_etcd(&etcd, id))))
         });
         // The masters come first, and never wait for etcd, which a machine that has only a worker need not reach.
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             while send.send((uptime(), by_the_masters(&record, &security, &ask_etcd))).is_ok() {
                 thread::sleep(record.pause(RENEW_EVERY));
             }

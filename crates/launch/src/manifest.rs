@@ -536,7 +536,7 @@ impl Launch {
         let index = move || {
             _ = send.send(launch.index(&Roles::default(), &running, None, None).map(|it| it.manifest))
         };
-        Signals::kept_from_threads(|| thread::spawn(index));
+        Signals::kept_from_threads(|| reshuffle_threads::spawn(index));
         let manifest =
             indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;
         ensure!(is_the_jobs(&manifest), "the corpus no longer gives the job's samples");

@@ -5,7 +5,6 @@ use std::{
     io::{self, ErrorKind},
     net::SocketAddr,
     sync::mpsc,
-    thread,
     time::{Duration, Instant},
 };
 
@@ -115,7 +114,7 @@ fn ask_until(
     for (number, master) in masters.iter().cloned().enumerate() {
         let (send, request, security) = (send.clone(), request.clone(), security.clone());
         let ask = move || _ = send.send((number, operator::ask_all(&[master], &request, &security, timeout)));
-        Signals::kept_from_threads(|| thread::spawn(ask));
+        Signals::kept_from_threads(|| reshuffle_threads::spawn(ask));
     }
     drop(send);
     let mut answers = Vec::from_iter(masters.iter().map(|_| Err(ErrorKind::TimedOut.into())));

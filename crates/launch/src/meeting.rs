@@ -83,7 +83,7 @@ impl Launch {
             let patience =
                 Patience { after_success: self.longest_silence(), for_a_node: self.args.launch_timeout };
             let mut machine = Head::new(&arrival, self.place.last_call, &self.place.note_on_count, patience);
-            Signals::kept_from_threads(|| thread::spawn(move || _ = network.run(&mut machine)))
+            Signals::kept_from_threads(|| reshuffle_threads::spawn(move || _ = network.run(&mut machine)))
         });
         let attendee = Signals::kept_from_threads(|| Attendee::start(head, arrival, self.security.clone()))?;
         Ok(Meeting { attendee, head: thread, share })
@@ -109,7 +109,7 @@ impl Launch {
     fn reads_the_store(&self) -> bool {
         let (location, (send, answer)) = (self.args.location(), mpsc::channel());
         Signals::kept_from_threads(|| {
-            thread::spawn(move || _ = send.send(location.can_be_read_from_stores()))
+            reshuffle_threads::spawn(move || _ = send.send(location.can_be_read_from_stores()))
         });
         let reads = answer.recv_timeout(STORE_ANSWERS_WITHIN).unwrap_or(false);
         if !reads {

@@ -72,7 +72,7 @@ impl Lookout {
         let (shared, (send, looks)) = (Arc::<Mutex<Situation>>::default(), mpsc::channel());
         let (situation, joining) = (shared.clone(), start.joining.filter(|_| !start.returns));
         let is_head = start.is_head;
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             let (mut pause, mut has_told_of_end, mut is_led) = (FIRST_PAUSE, false, false);
             for turn in 0.. {
                 thread::sleep(record.pause(pause));

@@ -8,7 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    thread::{self, JoinHandle},
+    thread::JoinHandle,
     time::Duration,
 };
 
@@ -67,7 +67,8 @@ impl Placeholder {
         _ = overwrite(&note, &serde_json::to_vec(&(own_address, incarnation))?);
         let flags = Arc::<Flags>::default();
         let mut answerer = Answerer { status, flags: flags.clone() };
-        let thread = Signals::kept_from_threads(|| thread::spawn(move || _ = network.run(&mut answerer)));
+        let thread =
+            Signals::kept_from_threads(|| reshuffle_threads::spawn(move || _ = network.run(&mut answerer)));
         Ok(Self { flags, thread: Some(thread), note })
     }
 

@@ -110,7 +110,7 @@ impl Launch {
                 logging::notice("this machine's copies stay in the staging folder, which others use too");
             }
         };
-        Signals::kept_from_threads(|| thread::spawn(delete));
+        Signals::kept_from_threads(|| reshuffle_threads::spawn(delete));
     }
 
     /// Waits until all machines have come and are prepared, and this one's folder may be used for the launch.
@@ -305,7 +305,7 @@ impl Launch {
             cut_off.get_or_insert_with(|| (Wait::new(self.args.launch_timeout), Instant::now()));
         if Instant::now() >= *ask_at {
             let (location, request) = (self.args.location(), request.clone());
-            match Signals::kept_from_threads(|| thread::spawn(move || location.serves(&request)))
+            match Signals::kept_from_threads(|| reshuffle_threads::spawn(move || location.serves(&request)))
                 .join()
                 .unwrap_or(false)
             {
@@ -452,7 +452,7 @@ impl Launch {
                 (!must_yield).then(|| launch.index(&roles, &known, sharing, round)).transpose()
             };
             found.indexes_since.get_or_insert_with(Instant::now);
-            found.indexing = Some(Signals::kept_from_threads(|| thread::spawn(index)));
+            found.indexing = Some(Signals::kept_from_threads(|| reshuffle_threads::spawn(index)));
             (found.indexed, found.indexed_for) = (None, stored.clone());
             (found.has_tried_to_keep, found.unkept) = (false, None);
         }
@@ -551,7 +551,7 @@ impl Launch {
         if found.survey.is_none() {
             let launch = self.clone();
             found.indexes_since.get_or_insert_with(Instant::now);
-            let start = || Signals::kept_from_threads(|| thread::spawn(move || launch.survey()));
+            let start = || Signals::kept_from_threads(|| reshuffle_threads::spawn(move || launch.survey()));
             found.surveying.get_or_insert_with(start);
             let Some(thread) = found.surveying.take_if(|it| it.is_finished()) else {
                 return Readiness::Indexing;

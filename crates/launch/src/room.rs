@@ -235,7 +235,7 @@ impl Launch {
                 thread::sleep(LOOK_EVERY.max(PAUSE_A_LOOK * began.elapsed()));
             }
         };
-        Signals::kept_from_threads(|| thread::spawn(keep));
+        Signals::kept_from_threads(|| reshuffle_threads::spawn(keep));
         Ok(need)
     }
 
@@ -298,7 +298,7 @@ impl Launch {
         });
         if !is_pinned && !manifests.any(|it| self.args.job.gives(start.job, &it)) {
             // A withdrawn sender's last write may hold this up, and so may a dead process's lease.
-            Signals::kept_from_threads(|| thread::spawn(move || delete_unused_copies(&folders)));
+            Signals::kept_from_threads(|| reshuffle_threads::spawn(move || delete_unused_copies(&folders)));
         }
     }
 

@@ -408,7 +408,7 @@ impl<'a> Session<'a> {
                     thread::sleep(CHECK_AGAIN_AFTER);
                 }
             };
-            self.check = Some(Signals::kept_from_threads(|| thread::spawn(check)));
+            self.check = Some(Signals::kept_from_threads(|| reshuffle_threads::spawn(check)));
         }
     }
 

@@ -19,7 +19,7 @@ const LINES_OF_A_FILL_EVERY: Duration = Duration::from_secs(10);
 /// master may be slow to answer. `run` is how an operator's command would name the job.
 pub fn announce_when_blocked(masters: Vec<String>, security: Security, run: String) {
     let (mut told, mut next_line_at) = (None, None);
-    thread::spawn(move || {
+    reshuffle_threads::spawn(move || {
         loop {
             thread::sleep(ASK_IF_BLOCKED_EVERY);
             let status = operator::ask(&masters, &ToMaster::AskStatus, &security, ASK_WITHIN);

@@ -1,6 +1,6 @@
 //! Tells the user what the forecast warns of: before a job starts, and in a master's log whenever that changes.
 
-use std::{path::PathBuf, sync::mpsc, thread};
+use std::{path::PathBuf, sync::mpsc};
 
 use anyhow::{Result, bail};
 use reshuffle_corpus::Manifest;
@@ -92,7 +92,7 @@ impl Advice {
     pub fn start(flags: &JobFlags, manifest_path: Option<PathBuf>) -> Result<Self> {
         let (mut transport, span) = (flags.transport_to_forecast()?, tracing::Span::current());
         let (changes, changed) = mpsc::channel::<Job>();
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             let (_entered, mut said) = (span.enter(), Vec::new());
             while let Ok(change) = changed.recv() {
                 let (spec, members, disks, mtu) = changed.try_iter().last().unwrap_or(change);

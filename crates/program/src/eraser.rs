@@ -7,7 +7,6 @@ use std::{
         Arc, Mutex,
         mpsc::{self, Receiver, RecvTimeoutError},
     },
-    thread,
     time::{Duration, Instant},
 };
 
@@ -57,7 +56,7 @@ pub fn start(
     let roots = staging_roots(staging_root);
     let sweeper = Sweeper { roots, progress: progress.clone(), beforehand: Box::new(beforehand) };
     let ((tell, tasks), span) = (mpsc::channel(), tracing::Span::current());
-    thread::spawn(move || span.in_scope(|| sweeper.run(&tasks, open)));
+    reshuffle_threads::spawn(move || span.in_scope(|| sweeper.run(&tasks, open)));
     let last = RefCell::new((0, None));
     Box::new(move |spec: &JobSpec, serial| {
         let (due, (number, told)) = (|| removals_due_by(spec, serial), &mut *last.borrow_mut());

@@ -19,7 +19,7 @@ const IN_A_STORE_EVERY: Duration = Duration::from_secs(30);
 pub fn start(place: ManifestPlace, view: Manifest, staging_root: Option<PathBuf>) {
     let (roots, span) = (staging_roots(staging_root), tracing::Span::current());
     let pause = if matches!(place, ManifestPlace::Path(_)) { IN_A_FOLDER_EVERY } else { IN_A_STORE_EVERY };
-    thread::spawn(move || {
+    reshuffle_threads::spawn(move || {
         let (_span, mut lookout, mut takedowns) =
             (span.enter(), Lookout::default(), Takedowns::beside(&place));
         let (mut erasure, mut located, mut logged) = (Erasure::default(), 0, None);

@@ -83,7 +83,7 @@ fn find_leader(
     let (answer, answers) = mpsc::channel();
     for mut master in masters.iter().map(|address| MasterLink { address: address.clone(), stream: None }) {
         let (answer, security) = (answer.clone(), security.clone());
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             _ = answer.send(
                 ask_one(&mut master, &ToMaster::AskStatus, &security, timeout).map(|status| (master, status)),
             );

@@ -45,7 +45,7 @@ impl Porter {
         let unproved =
             Arc::new(Mutex::new(Unproved { bound, sockets, callers: 0, started_at: Instant::now() }));
         let watched = Arc::downgrade(&unproved);
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             while let Some(unproved) = watched.upgrade() {
                 lock(&unproved).hang_up_on_the_overdue();
                 thread::sleep(LOOK_EVERY);

@@ -295,7 +295,7 @@ impl Cluster {
         let request =
             ToMaster::ChangeMembers { add: members.names().to_vec(), remove: Vec::new(), force: false };
         let (masters, security) = (self.masters.clone(), self.security.clone());
-        thread::spawn(move || operator::ask_all(&masters, &request, &security, CONFIRM_WITHIN));
+        reshuffle_threads::spawn(move || operator::ask_all(&masters, &request, &security, CONFIRM_WITHIN));
     }
 
     /// Starts those workers `among` these that it has not yet, and waits until the master has heard every node.

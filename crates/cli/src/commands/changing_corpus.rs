@@ -8,7 +8,6 @@ use std::{
         atomic::{AtomicBool, Ordering},
         mpsc::{self, Receiver, RecvTimeoutError},
     },
-    thread,
     time::{Duration, Instant},
 };
 
@@ -97,7 +96,7 @@ impl ChangingCorpus {
         let follower =
             Follower { shared: shared.clone(), manifests, staging_root, sharing, open: Vec::new() };
         let span = tracing::Span::current();
-        thread::spawn(move || span.in_scope(|| follower.run(&goals)));
+        reshuffle_threads::spawn(move || span.in_scope(|| follower.run(&goals)));
         let corpus = shared.clone();
         let on_goal = move |spec: &JobSpec, serial: Option<u64>| {
             if spec.has_changed_corpus() || corpus.has_changed.load(Ordering::Acquire) {

@@ -14,7 +14,6 @@
 use std::{
     io::{self, BufWriter, Read, Write, stdin, stdout},
     sync::mpsc,
-    thread,
 };
 
 use anyhow::{Result, bail};
@@ -41,7 +40,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (sender, requests) = mpsc::channel();
     // This thread also notices that the parent has gone while a request is being answered.
-    thread::spawn(move || {
+    reshuffle_threads::spawn(move || {
         while read_message(&mut stdin().lock()).is_ok_and(|request| sender.send(request).is_ok()) {}
         host::exit(0)
     });

@@ -8,7 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    thread::{self, JoinHandle},
+    thread::JoinHandle,
 };
 
 use reshuffle_compression::{compress, decompress};
@@ -132,7 +132,7 @@ impl Indexed {
             None if self.entries_read.load(Relaxed) >= ENTRIES_BEFORE_AN_INDEX => {
                 let manifest = self.manifest.clone();
                 // In the global pool, searches would wait behind this work.
-                self.indexing = Some(thread::spawn(move || {
+                self.indexing = Some(reshuffle_threads::spawn(move || {
                     if let Ok(pool) = rayon::ThreadPoolBuilder::new().build() {
                         _ = pool.install(|| KeyIndex::make(&manifest));
                     }

@@ -12,7 +12,6 @@ use std::{
         Arc, OnceLock,
         mpsc::{Receiver, SyncSender, sync_channel},
     },
-    thread,
 };
 
 use reshuffle_compression::MAX_SAMPLE_BYTES;
@@ -161,7 +160,7 @@ impl UnpackedFiles {
             batch: Vec::new(),
         };
         let (divide, own) = (self.divide.clone(), file.clone());
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             let outcome = divide(&own, &mut spool);
             // The samples before a flaw in the file can still be read.
             let outcome = spool.flush().and(outcome);

@@ -107,7 +107,7 @@ impl ShardedCorpus for FileShards {
             return self.read_from_the_store(samples, done);
         }
         let (shards, samples) = (self.clone(), samples.to_vec());
-        thread::spawn(move || match shards.read_from_the_mirror(&samples) {
+        reshuffle_threads::spawn(move || match shards.read_from_the_mirror(&samples) {
             Some(reads) => done(reads),
             None => shards.read_from_the_store(&samples, done),
         });

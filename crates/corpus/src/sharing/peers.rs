@@ -99,7 +99,7 @@ impl Peer {
             );
             self.idle.lock().unwrap().clear();
             let peer = Arc::downgrade(self);
-            thread::spawn(move || Self::await_return(&peer));
+            reshuffle_threads::spawn(move || Self::await_return(&peer));
         }
     }
 

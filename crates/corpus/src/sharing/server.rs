@@ -59,7 +59,7 @@ impl ShareServer {
             started_at: SystemTime::now(),
         });
         let listener = Arc::new(listener);
-        let accepting = thread::spawn({
+        let accepting = reshuffle_threads::spawn({
             let (holder, listener) = (holder.clone(), listener.clone());
             move || accept(&listener, &holder, &guard)
         });

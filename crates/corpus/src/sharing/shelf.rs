@@ -3,7 +3,6 @@
 use std::{
     io,
     sync::{Arc, Mutex},
-    thread,
     time::{Duration, Instant},
 };
 
@@ -103,7 +102,7 @@ impl Shelf {
         if work.threads < FILES_AT_ONCE {
             work.threads += 1;
             let shelf = self.clone();
-            thread::spawn(move || shelf.make_copies());
+            reshuffle_threads::spawn(move || shelf.make_copies());
         }
     }
 

@@ -69,7 +69,7 @@ impl Attendee {
             deadline: Time::ZERO,
             heartbeat_at: Time::ZERO,
         };
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             // It ends early on credentials that the head does not accept.
             let line = network.run(&mut link).map_or_else(|error| error.to_string(), |exit| exit.to_string());
             _ = link.pass_on.send(FromHead::Abort(line));

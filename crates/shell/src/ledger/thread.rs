@@ -1,9 +1,6 @@
 //! Runs a ledger's saves beside the event loop, so that a slow disk or etcd never silences a master.
 
-use std::{
-    sync::Arc,
-    thread::{self, JoinHandle},
-};
+use std::{sync::Arc, thread::JoinHandle};
 
 use crossbeam_channel::{Receiver, Sender, TryRecvError, unbounded};
 use mio::Waker;
@@ -27,7 +24,7 @@ pub struct LedgerThread {
 impl LedgerThread {
     pub fn start<S: Storage>(mut storage: S, waker: Arc<Waker>) -> Self {
         let ((requests, queue), (done, outcomes)) = (unbounded(), unbounded());
-        let thread = thread::spawn(move || {
+        let thread = reshuffle_threads::spawn(move || {
             for saved in queue {
                 _ = done.send(storage.save(saved));
                 _ = waker.wake();

@@ -3,7 +3,6 @@
 use std::{
     collections::HashMap,
     sync::mpsc::{self, Receiver, Sender},
-    thread,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -37,7 +36,7 @@ impl ChangeKeeper {
     pub fn start(paths: CorpusPaths) -> Self {
         let ((errands, to_do), (done, outcomes)) = (mpsc::channel::<Errand>(), mpsc::channel());
         let (epochs, span) = (EpochKeeper::start(paths.clone()), tracing::Span::current());
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             let _span = span.enter();
             let (mut logged, mut is_at_home, mut files) = (None, false, HashMap::new());
             for errand in to_do {

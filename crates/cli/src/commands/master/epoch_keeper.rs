@@ -57,7 +57,7 @@ impl EpochKeeper {
     pub fn start(paths: CorpusPaths) -> Self {
         let start_a_writer = || {
             let (notes, to_write) = mpsc::channel();
-            thread::spawn(move || write_all(&to_write));
+            reshuffle_threads::spawn(move || write_all(&to_write));
             notes
         };
         Self {

@@ -5,7 +5,6 @@ use std::{
         Arc,
         mpsc::{self, Receiver},
     },
-    thread,
     time::{Duration, Instant},
 };
 
@@ -90,7 +89,7 @@ impl Indexer {
         let (done, outcome) = mpsc::channel();
         self.state = State::Indexing { began: Instant::now(), outcome };
         let changed = self.changed.clone();
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             _ = done.send(span.in_scope(|| corpus.index()).map(|it| settings(&it, &job, &changed)))
         });
         Ok(None)

@@ -6,7 +6,6 @@ use std::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, Sender},
     },
-    thread,
     time::{Duration, Instant},
 };
 
@@ -44,7 +43,7 @@ impl TakedownLooks {
             let (looks, to_do) = mpsc::channel::<Look>();
             let (shared, report, wake, span) =
                 (shared.clone(), report.clone(), wake.clone(), tracing::Span::current());
-            thread::spawn(move || {
+            reshuffle_threads::spawn(move || {
                 let (_span, mut lookout) = (span.enter(), Lookout::default());
                 for mut look in to_do {
                     let place = ManifestPlace::recorded_as(&look.place);

@@ -5,7 +5,6 @@
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
-    thread,
     time::Duration,
 };
 
@@ -35,7 +34,7 @@ impl FolderCopy {
         let run = saved.as_ref().and_then(run_of);
         let latest = Arc::new(Mutex::new(Latest { saved, run }));
         let ((requests, queue), shared) = (bounded(1), latest.clone());
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             for _request in queue {
                 let saved = lock(&shared).saved.clone();
                 if let Some(Err(line)) = saved.map(|saved| folder.save(saved)) {

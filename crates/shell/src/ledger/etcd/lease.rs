@@ -57,7 +57,7 @@ impl LeaderLease {
 
         let ((renew, requests), shared) = (bounded(1), validity.clone());
         let (own_etcd, own_name) = (etcd.clone(), name.to_owned());
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             let (etcd, mut offer_at) = (own_etcd, Instant::now());
             for should_make_way in requests {
                 // The renewal that follows finds out how the offer has ended.
