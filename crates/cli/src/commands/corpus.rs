@@ -65,6 +65,8 @@ pub struct Args {
     manifest: Option<ManifestPlace>,
     /// Accept a change that only the job's own disks keep, so that machines which are all new would lack it. Under
     /// `run`, only a drop
+    // Lets a job with no `--manifest` change its corpus. Off, since the change would not outlive the job's disks.
+    // Turn it on if the job never moves. See journal/bugs/changes/changes-were-confirmed-with-no-place.md.
     #[arg(long)]
     on_disks_only: bool,
     /// Print only {"from_epoch": T}, the first epoch that has the change

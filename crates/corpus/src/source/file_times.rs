@@ -20,6 +20,8 @@ use crate::{
 };
 
 /// The variable by which the user says that no file changes without its size or times.
+// It spares each start a reading of a corpus whose times prove nothing. Off, since a rebuilt image would pass for
+// the old one. Set it where the files never change. See journal/times-that-prove-nothing.md.
 const TRUST_VARIABLE: &str = "RESHUFFLE_TRUST_FILE_TIMES";
 /// File systems that store any times that they are given, fractions too.
 const IMAGES: [&str; 6] = ["cramfs", "erofs", "fuse.erofsfuse", "iso9660", "squashfs", "udf"];
