@@ -42,9 +42,10 @@ SHARDS = 16
 PLAIN_MIB = 1024
 OURS = "list", "buffer", "copy", "pack"
 # `list` gives `bytes`, `buffer` uses `collate_buffer`, and `litplain` is LitData with `batch_decode=0`.
+# `litthread` and `litplainthread` use its threads in place of processes.
 # `copy` is `buffer` with a transform, which makes it copy.
 # A number is a count of our threads, or of the others' processes. `procs` is ours with processes.
-LOADERS = "disk0 list0 list4 buffer4 buffer8 lit0 litplain0 lit4 litplain4 mds4 wds4"
+LOADERS = "disk0 list0 list4 buffer4 lit0 litplain0 lit4 litplain4 litthread4 litplainthread4 mds4 wds0 wds4"
 
 _warm_files: set[Path] = set()
 
@@ -144,9 +145,9 @@ def batch_sizes(kind: str, number: int, corpus: Corpus) -> Iterable[float]:
     if kind.startswith("lit"):
         import litdata
 
-        data = litdata.StreamingDataset(
-            folder, shuffle=True, batch_decode=0 if kind == "litplain" else "auto"
-        )
+        data = litdata.StreamingDataset(folder, shuffle=True, batch_decode=0 if "plain" in kind else "auto")
+        if "thread" in kind:
+            options |= {"backend": "thread", "collate_fn": partial(collate, False)}
         batches = litdata.StreamingDataLoader(data, **options)
     elif kind == "mds":
         import streaming
@@ -189,10 +190,11 @@ def set_cache(files: list[Path], is_cold: bool) -> None:
 
 
 def time_loader(kind: str, number: int, corpus: Corpus, seconds: float, pipe: Connection) -> None:
-    """Sends the samples a second after the first batch, and the CPU microseconds for each."""
+    """Sends the samples a second once all threads or processes have begun, and the CPU µs for each."""
     atexit._clear()  # those functions would delete the parent's folder
     sizes, samples = iter(batch_sizes(kind, number, corpus)), 0.0
-    next(sizes)
+    for _ in range(max(1, number)):
+        next(sizes)
     began, used = time.monotonic(), cpu_s()
     for size in sizes:
         samples += size
