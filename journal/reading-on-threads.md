@@ -63,3 +63,9 @@ Each setting was tried alone, with four threads and a warm cache. These are thou
 The prefetch, the gathering and two runs together gave only 279 (241), so part of those gains is noise.
 
 A `Stream` told the worker of its discards after every chunk of 64 samples, if the slice was short. It now gathers them as a dataset does. On the shared machine the trainer's thread took about 10 µs a sample at 4 KB either way, so no gain was shown. The cost is in the marks, which are still made for each sample.
+
+## A third look at 4 KB
+
+With four threads and batches of 64, the trainer's thread takes 2.3 to 3.2 µs a sample on the shared machine. A profile of that thread alone is flat: 51% in the interpreter, 18% in our extension, 16% in the kernel and 13% in the C library.
+The largest parts that are ours are reading each list entry twice, once to allocate and once to see that it has not been dropped meanwhile (about 12%), `malloc` and `free` of the samples (9%), and waking the threads (8%).
+With all three gone the rate would be 1.4 times today's, and the aim needs 1.8 times. So nothing was changed. The rest is the `DataLoader`'s own work for each batch, our checks of the read order, and the call of the transform.
