@@ -15,7 +15,7 @@ use crate::{Record, Seat, Voters};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Attendee {
     pub seat: Seat,
-    /// It has a record of this run. That counts only against [`Seat::UNRECORDED`].
+    /// The attendee has a record of this run. That counts only against [`Seat::UNRECORDED`].
     pub has_record: bool,
 }
 

@@ -75,7 +75,7 @@ pub struct Seal(pub [u64; 2]);
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record<P> {
     pub run: RunId,
-    /// Of the ballot that proposed it.
+    /// The number of the ballot that proposed it.
     pub number: BallotNumber,
     pub voters: Voters,
     /// Until it is committed: the other lists of voters that its ancestors had, back to the last committed one.
@@ -105,7 +105,7 @@ impl<P> Record<P> {
         [&self.voters].into_iter().chain(&self.earlier_voters)
     }
 
-    /// The same record once its ballot has passed. It must be sealed anew.
+    /// This record once its ballot has passed. It must be sealed anew.
     pub fn committed(self) -> Self {
         Self { earlier_voters: Vec::new(), is_committed: true, seal: None, ..self }
     }

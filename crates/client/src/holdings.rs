@@ -37,7 +37,7 @@ struct Note {
     /// One for each rank that this process has asked as.
     holdings: Vec<Holding>,
     told: SocketStamp,
-    /// Of those ranks, for a worker that restarts while this process is paused.
+    /// The marks of those ranks, for a worker that restarts while this process is paused.
     marks: Vec<(LocalRank, UnixDatagram)>,
 }
 

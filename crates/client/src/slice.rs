@@ -132,7 +132,7 @@ impl Slice {
         self.header.schedule.as_ref()
     }
 
-    /// It says what has changed by now. See [`LeaseNote`](reshuffle_wire::local::LeaseNote).
+    /// The lease file says what has changed by now. See [`LeaseNote`](reshuffle_wire::local::LeaseNote).
     pub fn lease_file(&self) -> &Path {
         &self.header.lease_file
     }

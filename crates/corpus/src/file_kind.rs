@@ -141,16 +141,16 @@ pub enum Sidecar {
     DatasetCard,
     EnergonSplits,
     EnergonCounts,
-    /// Of wids, timm or open_clip.
+    /// The shard index of wids, timm or open_clip.
     ShardIndex,
-    /// Of Speech Commands.
+    /// The held-out list of Speech Commands.
     HeldOutList,
     TokenIndex,
-    /// Of one plain tar shard, or of a folder of them. A compressed one has its own inside.
+    /// The checksum of one plain tar shard, or of a folder of them. A compressed one has its own inside.
     Checksum,
     ParquetSummary,
     SparkLog,
-    /// Of Databricks.
+    /// The commit mark of Databricks.
     CommitMark,
     ZarrArray,
     DeltaLog,

@@ -19,12 +19,12 @@ use crate::{
 /// The files of a corpus that lie in a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct StoreContents {
-    /// Those of one pass over the files.
+    /// The requests of one pass over the files.
     pub requests: u64,
     pub bytes: u64,
     /// The samples that are read in place, and the bytes of their files. The others are staged.
     pub in_place: SamplesInFiles,
-    /// Those of all sources, wherever they lie, and whichever a view has chosen.
+    /// The samples of all sources, wherever they lie, and whichever a view has chosen.
     pub all_samples: u64,
 }
 
@@ -43,7 +43,7 @@ impl SamplesInFiles {
 /// The samples of one sender's share that have no mirror, and will get none.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Unmirrored {
-    /// Those in shards that do not fit.
+    /// The samples in shards that do not fit.
     pub in_shards: SamplesInFiles,
     /// Loose objects, which only indexing mirrors.
     pub loose: SamplesInFiles,

@@ -50,7 +50,7 @@ pub struct FileSample<'a> {
     file: File,
     range: Range<u64>,
     original_size: u64,
-    /// Of the file as it was indexed. Any other will do, if the hash is right.
+    /// The version of the file as it was indexed. Any other will do, if the hash is right.
     version: Vec<u8>,
     /// If the sample is the whole file.
     own_file: OnceCell<Option<UnsharedFile>>,
@@ -203,7 +203,7 @@ impl FileSample<'_> {
         &self.file.path
     }
 
-    /// Of its file, for a message.
+    /// The name of its file, for a message.
     pub fn name(&self) -> String {
         self.corpus.source.name(&self.file.path)
     }
@@ -228,7 +228,7 @@ impl FileSample<'_> {
         self.corpus.files.staged_file(&self.file.path)
     }
 
-    /// Its *copy* is the staged one, or else the mirror.
+    /// A sample's *copy* is the staged one, or else the mirror.
     fn copy_path(&self) -> PathBuf {
         self.staged().map_or_else(|| self.mirror(), |staged| self.corpus.staging.path_of(&staged.copy))
     }
@@ -344,7 +344,7 @@ impl FileSample<'_> {
         open_files.get_or_open(&self.file.path, open)
     }
 
-    /// It mends a staged copy, and says what is wrong with any other file.
+    /// This read mends a staged copy, and says what is wrong with any other file.
     pub fn read_by_name(&self, offset: u64, into: &mut [u8]) -> Result<(), CorpusError> {
         let Self { corpus, file, range, .. } = self;
         self.check_range(offset, into.len())?;

@@ -37,7 +37,7 @@ const MOST_INDEXED_FOR_READERS: u64 = 20_000_000;
 const PIECE_BYTES: u64 = 64 << 10;
 
 impl Synthetic {
-    /// It is computed only if it is too large for a job without readers.
+    /// The manifest is computed only if it is too large for a job without readers.
     pub const fn new(samples: u64, mean_bytes: u64, sigma: f64, seed: u64) -> Self {
         Self { samples, mean_bytes, sigma, seed, is_computed: samples > u32::MAX as u64 }
     }

@@ -35,7 +35,7 @@ pub struct Reader {
 
 /// One request to the device.
 struct Request<'a, B> {
-    /// Its first block's offset in the file, and its blocks' place in the memory.
+    /// The request's first block's offset in the file, and its blocks' place in the memory.
     offset: u64,
     blocks: Range<usize>,
     /// Where the wanted bytes begin in those blocks.

@@ -150,7 +150,7 @@ pub(crate) struct Receiving<'a> {
     job: &'a Job<'a>,
     pub plan: DiskPlan,
     needs: Needs,
-    /// Those that are still to come.
+    /// The arrivals that are still to come.
     arrivals: VecDeque<Arrival>,
     stored_bytes: u64,
     peak_bytes: u64,

@@ -23,7 +23,7 @@ pub struct Job<'a> {
 }
 
 impl Job<'_> {
-    /// The same job under another scheme and spare.
+    /// This job under another scheme and spare.
     pub fn with(&self, scheme: SchemeKind, spare: f64) -> Self {
         Self { spec: JobSpec { scheme, spare, ..self.spec.clone() }, ..self.clone() }
     }

@@ -32,7 +32,7 @@ pub struct Earlier {
     may_go_on: bool,
     is_out_of_the_way: bool,
     masters_gone_since: Option<Instant>,
-    /// Its masters miss half of its machines, so it ends by itself unless others take their places.
+    /// The earlier launch's masters miss half of its machines, so it ends by itself unless others take their places.
     pub is_ending: bool,
 }
 

@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 /// What it takes to make a job's manifest again once the corpus has grown. Most machines do not keep the manifest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recipe {
-    /// Those for validation included.
+    /// All samples, those for validation included.
     pub samples: u64,
     /// The flags that selected them. A job's record does not say.
     pub selection: Option<Vec<String>>,
-    /// Of the manifest. No folder of 0.2.0 says.
+    /// The digest of the manifest. No folder of 0.2.0 says.
     pub digest: Option<[u8; 32]>,
 }
 
@@ -75,15 +75,15 @@ pub struct LastLaunch {
     pub came_late: bool,
     /// Tells it from the other machines that have had its worker's name in that launch.
     pub joining: Option<JoiningId>,
-    /// It gives the job its first name, and has yet to take effect. etcd may know only the former one.
+    /// The launch gives the job its first name, and has yet to take effect. etcd may know only the former one.
     #[serde(default)]
     pub is_being_named: bool,
-    /// It evicts, has a master on another machine, and is not known to have ended.
+    /// The launch evicts, has a master on another machine, and is not known to have ended.
     #[serde(default)]
     pub may_go_on: bool,
     #[serde(default)]
     pub has_etcd: bool,
-    /// Its name in etcd, if the user gave it one.
+    /// The job's name in etcd, if the user gave it one.
     pub etcd_job: Option<String>,
     /// The latest of the job's launches that had been ruled out when it began.
     #[serde(default)]
@@ -93,7 +93,7 @@ pub struct LastLaunch {
     pub given_up: Vec<LaunchId>,
     /// The name of its link to the worker's socket. The next `run` to claim the folder removes that link.
     pub socket: Option<String>,
-    /// Its `--manifest` as typed, and empty if it had none. No folder of 0.3.0 says.
+    /// The launch's `--manifest` as typed, and empty if it had none. No folder of 0.3.0 says.
     pub pinned: Option<String>,
     /// What its sender held, if senders shared the corpus.
     pub share: Option<Share>,
@@ -137,7 +137,7 @@ impl LastLaunch {
         }
     }
 
-    /// Its job, as so many machines hold it.
+    /// The launch's job, as so many machines hold it.
     pub fn as_earlier_job(&self, machines: usize) -> EarlierJob {
         EarlierJob::new(self.job, self.origin.clone(), self.recipe.clone(), machines)
     }
@@ -146,7 +146,7 @@ impl LastLaunch {
         Evidence { scheme: self.job.scheme, origin: self.origin.as_ref() }
     }
 
-    /// Its `--job`.
+    /// The launch's `--job`.
     pub fn name(&self) -> Option<&JobName> {
         self.origin.as_ref()?.name.as_ref()
     }

@@ -13,7 +13,7 @@ pub struct Newcomers {
     count: MachineCount,
     /// The joinings at the last look.
     seen: BTreeSet<JoiningId>,
-    /// Those that the job's record is known to have.
+    /// The joinings that the job's record is known to have.
     recorded: BTreeSet<JoiningId>,
 }
 

@@ -39,8 +39,8 @@ const TURNS_BETWEEN_IDLE_LOOKS: u32 = 5;
 pub struct Situation {
     pub roll: Roll,
     pub has_begun: bool,
-    /// It has come back to a fixed launch that went on without it, and has had no slice since. The commands of an
-    /// elastic launch restart for such a machine.
+    /// This machine has come back to a fixed launch that went on without it, and has had no slice since. The
+    /// commands of an elastic launch restart for such a machine.
     pub is_rejoining: bool,
     pub is_command_running: bool,
     /// The command has ended, and the launcher puts no other in its place.
@@ -55,7 +55,7 @@ pub struct Look {
     pub leader: Option<usize>,
     /// Only a master's machine may read it.
     pub status: Option<Status>,
-    /// They have been told that the command has ended.
+    /// The masters have been told that the command has ended.
     pub has_told_of_end: bool,
 }
 

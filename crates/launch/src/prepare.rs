@@ -53,7 +53,7 @@ const ANSWER_STATUS_AFTER: Duration = Duration::from_secs(1);
 struct Findings {
     earlier: Earlier,
     stranger: Stranger,
-    /// It gives `None` if another machine must read the corpus.
+    /// The thread gives `None` if another machine must read the corpus.
     indexing: Option<JoinHandle<Result<Option<Indexed>>>>,
     indexed: Option<Indexed>,
     /// What the machines held as the indexing began.
@@ -68,7 +68,7 @@ struct Findings {
     indexes_since: Option<Instant>,
     /// Answers at that port once the indexing takes long. It is tried only once, and the launch can do without it.
     placeholder: Option<Result<Placeholder>>,
-    /// It has been asked to prepare for an automatic sender, and has not withdrawn that itself.
+    /// This machine has been asked to prepare for an automatic sender, and has not withdrawn that itself.
     is_an_automatic_sender: bool,
     surveying: Option<JoinHandle<Option<Survey>>>,
     survey: Option<Survey>,

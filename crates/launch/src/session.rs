@@ -81,7 +81,7 @@ pub struct Session<'a> {
     is_restarting: bool,
     /// When this process was last told to stop.
     signalled_at: Option<Time>,
-    /// Its master leads, and the machine of the first is not there to write the report.
+    /// This machine's master leads, and the machine of the first is not there to write the report.
     inherits_the_report: bool,
     /// What the command waits for before it starts.
     awaited: Option<String>,

@@ -55,7 +55,7 @@ impl List {
         Ok(Self::new(len, Memory::Shared { file, read_only, table }))
     }
 
-    /// The same on the heap, for a worker that is simulated or cannot make a shared one.
+    /// A list on the heap, for a worker that is simulated or cannot make a shared one.
     pub fn private(len: usize) -> Self {
         let table = (0..len).map(|_| AtomicU64::new(0)).collect();
         Self::new(len, Memory::Private { file: Mutex::default(), table })

@@ -24,7 +24,7 @@ pub type LinkFor = Arc<dyn Fn(&JobSpec) -> LinkSettings + Send + Sync>;
 
 #[derive(Clone)]
 pub struct MasterConfig {
-    /// Of the process.
+    /// The incarnation of the process.
     pub incarnation: Incarnation,
     /// Random, and new for each [`Master`](crate::Master).
     pub id: MasterId,

@@ -43,7 +43,7 @@ pub struct LaunchNotes {
     survey: Survey,
 }
 
-/// It takes a pass over all machines, and all of them ask for it.
+/// A survey takes a pass over all machines, and all of them ask for it.
 #[derive(Default)]
 struct Survey {
     /// The members, present or first, whose `run` no longer asks.

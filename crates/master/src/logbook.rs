@@ -55,7 +55,7 @@ pub struct Logbook {
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
     pub epochs: Vec<EpochFigures>,
-    /// Of a release that is being voted on, for whichever master finds that it has passed.
+    /// The figures of a release that is being voted on, for whichever master finds that it has passed.
     pub proposed: Option<EpochFigures>,
     /// The figures of such a release, once a restart has found it in a record that is not known to be committed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -83,7 +83,7 @@ impl Logbook {
         self.epochs.drain(..self.epochs.len().saturating_sub(KEPT_EPOCHS));
     }
 
-    /// Of the figures and of the events. Returns whether there were any.
+    /// Forgets the older half of the figures and of the events. Returns whether there were any.
     pub fn forget_older_half(&mut self) -> bool {
         let epochs = self.epochs.drain(..self.epochs.len().div_ceil(2)).count();
         epochs + self.events.drain(..self.events.len().div_ceil(2)).count() > 0

@@ -16,7 +16,7 @@ pub enum Purpose {
     Launch,
     /// By the operator's link.
     Request(LinkId),
-    /// It is early if trainers have left the members out before `--evict-after` has passed.
+    /// An eviction is early if trainers have left the members out before `--evict-after` has passed.
     Eviction {
         is_early: bool,
     },

@@ -39,7 +39,7 @@ pub struct Look {
     pub additions: Vec<Addition>,
     /// A ballot waits for it, so it should take one request.
     pub is_urgent: bool,
-    /// It must tell a denial from a missing file, whatever that takes.
+    /// The look must tell a denial from a missing file, whatever that takes.
     pub is_thorough: bool,
     /// Rises with each look.
     number: u64,
@@ -176,7 +176,7 @@ impl Master {
         self.place_of_the_manifest().is_none() && self.recorded_home().is_some()
     }
 
-    /// Those of the record, and any that it is about to take in.
+    /// The additions of the record, and any that it is about to take in.
     fn known_additions(&self) -> &[Addition] {
         self.council.complete_settings().or(self.spec()).map_or(&[], JobSpec::additions)
     }

@@ -115,7 +115,7 @@ impl Crowd {
         self.ledger.0.borrow().saved.as_ref().map(|it| HolderSummary::of(&it.holder)).unwrap_or_default()
     }
 
-    /// They come over 250 µs each, as real ones do.
+    /// The greetings come over 250 µs each, as real ones do.
     fn greet_new_master(&mut self, incarnation: Incarnation) {
         let config = MasterConfig { id: MasterId(self.held.len() as u32), ..config(self.workers as usize) };
         let holder = self.saved();
@@ -165,7 +165,7 @@ impl Crowd {
     }
 }
 
-/// Of rest, a release, one worker's restart, and a takeover.
+/// The costs of rest, a release, one worker's restart, and a takeover.
 fn costs(workers: u64) -> [Cost; 4] {
     let mut crowd = Crowd::new(workers);
     crowd.greet_new_master(Incarnation(1));

@@ -75,7 +75,7 @@ fn workers_that_an_operator_has_removed_elect_no_second_master_even_if_they_are_
     assert!(!job.confirms(1, change(&["w1", "w2"], &[], false)) && !job.leads(1));
 }
 
-/// Its record may be an old one, and `w0` have released more since.
+/// The master's record may be an old one, and `w0` have released more since.
 #[test]
 fn not_even_the_only_master_adds_workers_back_while_it_lacks_the_kept_one() {
     let mut job = Job::running(3, 1);

@@ -189,7 +189,7 @@ impl UnsealedBurst {
         self.plaintexts.len().div_ceil(self.plaintext_bytes)
     }
 
-    /// Of each datagram but the last, which may be shorter.
+    /// The size of each datagram but the last, which may be shorter.
     pub fn datagram_bytes(&self) -> usize {
         self.plaintext_bytes + overhead_bytes(self.receivers.len())
     }

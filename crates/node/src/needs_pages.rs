@@ -31,7 +31,7 @@ impl<K> Default for NeedsQueue<K> {
 }
 
 impl<K: Copy + PartialEq> NeedsQueue<K> {
-    /// They take the place of any with the same key that have not begun to go.
+    /// The new needs take the place of any with the same key that have not begun to go.
     pub fn push(&mut self, key: K, needs: Arc<Needs>) {
         let begun = usize::from(self.sent > 0);
         match self.waiting.iter_mut().skip(begun).find(|(other, _)| *other == key) {

@@ -14,7 +14,7 @@ const PING_AFTER: Duration = ms(500);
 const GREETING_TAKES: Duration = ms(500);
 /// A link is closed when a hello or a ping has had no answer for this long.
 const GIVE_UP_AFTER: Duration = ms(4000);
-/// The same for a ping, where time matters more than what a hang-up may lose.
+/// How long an answer may take for a ping, where time matters more than what a hang-up may lose.
 const GIVE_UP_IN_A_HURRY_AFTER: Duration = ms(2500);
 /// Within a block that has begun to arrive. Many links on one narrow way starve each other for so long, and to hang up
 /// would waste the block and all behind it. The master takes a dead relay off its list sooner.

@@ -50,7 +50,7 @@ pub struct Classes {
     pub names: String,
     /// How many folders come before the class's in the key of a training sample.
     pub depth: u32,
-    /// The same for a validation sample.
+    /// The depth for a validation sample.
     pub validation_depth: u32,
 }
 
@@ -66,7 +66,7 @@ impl JobSpec {
         Self { seed: 0, scheme, spare, sizes, corpus: [0; 32], classes: Default::default(), grid: None }
     }
 
-    /// The same job with so many readers, and all else that goes with them left at its default.
+    /// This job with so many readers, and all else that goes with them left at its default.
     pub fn with_readers(self, readers: u32) -> Self {
         Self { grid: Some(GridSpec::new(readers, self.seed)), ..self }
     }

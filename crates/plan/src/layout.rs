@@ -71,7 +71,7 @@ struct SchemeLayout {
     spec: JobSpec,
     members: Membership,
     scheme: Box<dyn Scheme>,
-    /// Of this epoch, while its stream goes in that order.
+    /// The reading order of this epoch, while its stream goes in that order.
     reading_order: Option<(Epoch, ReadingOrder)>,
 }
 

@@ -45,7 +45,7 @@ impl Segments {
         Self::in_order(bounds, ranks_in_order((huge as u16).min(SEGMENTS as u16 / 4)))
     }
 
-    /// The same ranges, with those that end by `end` brought forward into the first part of the stream.
+    /// These ranges, with those that end by `end` brought forward into the first part of the stream.
     pub fn bringing_forward(self, end: NarrowId) -> Self {
         let Self { bounds, mut rank_of_segment, segment_of_rank } = self;
         rank_of_segment.sort_by_key(|&rank| {

@@ -164,12 +164,12 @@ impl SizeProfile {
         self.validation.last().map_or(0, |run| run.bytes_to_end)
     }
 
-    /// Of the training samples and the validation split.
+    /// The count of the training samples and the validation split.
     pub fn all_samples(&self) -> u64 {
         self.validation_ids().end
     }
 
-    /// Of the training samples and the validation split.
+    /// The bytes of the training samples and the validation split.
     pub fn all_bytes(&self) -> u64 {
         self.bytes() + self.validation_bytes()
     }

@@ -19,7 +19,7 @@ fn numbers(samples: Vec<SampleId>) -> Vec<u64> {
     samples.into_iter().map(|sample| sample.0).collect()
 }
 
-/// Of all slices of these epochs.
+/// The digest of all slices of these epochs.
 fn digest(spec: &JobSpec, epochs: &[Epoch]) -> String {
     let members = Membership::numbered(17).unwrap();
     hashed(Vec::from_iter(epochs.iter().map(|&epoch| slices(spec, &members, epoch))))

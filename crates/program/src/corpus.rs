@@ -229,7 +229,7 @@ impl CorpusSpec {
         staging_path(&root, &self.location, &self.selection)
     }
 
-    /// The same, set to stage under `root` unless `--staging` was given.
+    /// This corpus, set to stage under `root` unless `--staging` was given.
     pub fn staged_by_default_in(&self, root: PathBuf) -> Self {
         Self { staging_root: self.staging_root.clone().or(Some(root)), ..self.clone() }
     }

@@ -247,7 +247,7 @@ impl JobFlags {
             .map_or(Ok(()), |readers| GridSpec::new(readers, self.seed).check_workers(workers))?)
     }
 
-    /// The same flags for a job that may have a record. It keeps its scheme unless one is named.
+    /// These flags for a job that may have a record. It keeps its scheme unless one is named.
     pub fn resuming(&self, recorded: Option<SchemeKind>) -> Self {
         let recorded = recorded.filter(|scheme| self.schemes().contains(scheme));
         Self { scheme: self.scheme.or(recorded), ..self.clone() }

@@ -31,7 +31,7 @@ pub struct AddedSource {
 }
 
 impl AddedSource {
-    /// It has a folder of its own, since staging deletes the copies that its manifest does not list.
+    /// An added source has a folder of its own, since staging deletes the copies that its manifest does not list.
     pub fn staging_path(&self, root: Option<PathBuf>) -> PathBuf {
         let shared = CorpusSpec { staging_root: root, ..self.corpus.clone() }.staging_path();
         shared.with_added_extension(suffix(self.manifest.digest()))

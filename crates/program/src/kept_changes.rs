@@ -49,7 +49,7 @@ pub struct KeptChanges {
 #[derive(Default)]
 pub struct ChangedJobs {
     name: Option<JobName>,
-    /// Those that have the launch's name, or like it have none. The one with the latest file is last.
+    /// The jobs that have the launch's name, or like it have none. The one with the latest file is last.
     pub own: Vec<JobSpec>,
     /// Unnamed ones that this name has not adopted yet. A named launch adopts one only if a machine has its record.
     pub unadopted: Vec<JobSpec>,
@@ -78,7 +78,7 @@ impl ChangedJobs {
         Ok(meant.map(|it| it.scheme))
     }
 
-    /// Those of a job that is founded with these flags, under [`Self::scheme`].
+    /// The settings of a job that is founded with these flags, under [`Self::scheme`].
     pub fn settings(&self, manifest: &Manifest, job: &JobFlags) -> Result<JobSpec> {
         Ok(job.resuming(self.scheme(manifest, job)?).spec(manifest))
     }

@@ -24,14 +24,14 @@ struct MixFigures {
     epoch_bytes: u64,
     /// The part of an epoch's places that have no sample, on average.
     hole_share: f64,
-    /// Those that the mix names.
+    /// The sources that the mix names.
     sources: Vec<SourceFigures>,
 }
 
 #[derive(Serialize)]
 struct SourceFigures {
     name: String,
-    /// Of the samples that an epoch really has, so without its holes.
+    /// The source's share of the samples that an epoch really has, so without its holes.
     sample_share: f64,
     byte_share: f64,
     passes_an_epoch: f64,

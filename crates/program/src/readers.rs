@@ -103,7 +103,7 @@ impl ReaderFlags {
         Ok(Some(Schedule::new(samples / readers, self.mix.clone())?))
     }
 
-    /// The same flags in a form that is equal for all lines that mean the same. It serves only to compare them.
+    /// These flags in a form that is equal for all lines that mean the same. It serves only to compare them.
     pub fn canonical(mut self) -> Self {
         self.repeat.sort_by(|a, b| a.0.cmp(&b.0));
         Self { mix: self.schedule().map(|it| it.canonical()).unwrap_or_default(), ..self }

@@ -13,7 +13,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Note {
-    /// Its own extension, so that a copy under another name does not count.
+    /// The note's own extension, so that a copy under another name does not count.
     name: String,
     found: TakenSamples,
 }

@@ -63,7 +63,7 @@ pub struct Relay {
     address: String,
     /// Absent until a master has welcomed this relay. Until then all callers are turned away.
     job: Option<JobId>,
-    /// Of that job's samples, to tell how long a fetch takes.
+    /// The sizes of that job's samples, to tell how long a fetch takes.
     sizes: Option<SizeProfile>,
     senders: Senders,
     link: SharedLink,

@@ -188,7 +188,7 @@ mod tests {
     use super::*;
     use reshuffle_node::machine::ms;
 
-    /// It takes 1,000 bytes of the link.
+    /// A burst takes 1,000 bytes of the link.
     fn burst(purpose: Purpose, arrived: Time) -> Waiting {
         let envelope = Envelope { to: Receivers::Everybody, purpose, payload_bytes: 900 };
         let message_bytes = 1000 - envelope.link_bytes();

@@ -116,7 +116,7 @@ impl Bench {
         format!("{}:{MASTER_PORT}", self.near.address)
     }
 
-    /// It runs on the near host. Flags are separated by spaces.
+    /// The master runs on the near host. Flags are separated by spaces.
     pub fn start_master(&self, folder: &Path, flags: &str) -> Result<Node> {
         let (address, security) = (self.master_address(), self.security_flags());
         let mut command = self.command(&format!("master {UNNAMED} {security} --listen {address} {flags}"));

@@ -38,7 +38,7 @@ pub struct Args {
     /// Separated by commas [default: all]
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(ROWS.iter().map(|row| row.name)))]
     rows: Vec<String>,
-    /// Of a sample, separated by commas
+    /// The size of a sample, separated by commas
     #[arg(long, value_delimiter = ',', value_parser = bytes, default_value = "1KB,16KB,110KB,1MB,50MB")]
     sizes: Vec<usize>,
     #[command(flatten)]

@@ -31,7 +31,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{bench::Bench, company::Company, node::Node};
 
-/// It only bounds a hang.
+/// This time only bounds a hang.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Sees each message from a relay or a sender, and returns the repairs that its worker should ask for.
@@ -41,8 +41,8 @@ pub type Listener<'a> = &'a (dyn Fn(&FromRelay) -> Vec<RepairRequest> + Sync);
 pub struct NullWorkers {
     /// Otherwise they want nothing of the first epoch, which then passes at once.
     pub want_first_epoch: bool,
-    /// They leave the relays after the first epoch, so the stream is coded for them and never copied to them. If they
-    /// never dialled, a new relay would wait a second for them.
+    /// The workers leave the relays after the first epoch, so the stream is coded for them and never copied to
+    /// them. If they never dialled, a new relay would wait a second for them.
     pub are_deaf: bool,
     /// If given, they want only the groups that worker 0 hears.
     pub company: Option<Company>,

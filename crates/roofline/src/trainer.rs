@@ -11,7 +11,8 @@ use reshuffle_client::{ClientError, Progress, Slice, Worker};
 
 use crate::corpus::CorpusReader;
 
-/// It discards each batch that it has read, as the PyTorch dataset does. Otherwise the stream would wait for room.
+/// The trainer discards each batch that it has read, as the PyTorch dataset does. Otherwise the stream would wait
+/// for room.
 const BATCHES: usize = 32;
 
 /// Trains until `stop` is set, and returns how many samples it found right.

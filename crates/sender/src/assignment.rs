@@ -18,9 +18,9 @@ struct Chunk {
     segments: Range<u32>,
     /// The first segment that has yet to be planned.
     planned_up_to: u32,
-    /// Its batches, which are done once encoded.
+    /// The chunk's batches, which are done once encoded.
     batches: Pieces,
-    /// Its bursts, which are done once they have crossed the link.
+    /// The chunk's bursts, which are done once they have crossed the link.
     bursts: Pieces,
     is_urgent: bool,
 }

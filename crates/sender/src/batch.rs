@@ -61,7 +61,7 @@ pub struct Batch {
     pub(super) mtu: Option<u16>,
     /// Otherwise, whether the job imitates no loss, so that a block needs only one frame.
     pub(super) is_lossless: bool,
-    /// Those that are not yet done.
+    /// The items that are not yet done.
     pub(super) items: VecDeque<Item>,
     /// What the last turn has made, and the error that ended it.
     pub(super) encoded: Vec<EncodedBlock>,

@@ -4,7 +4,8 @@ use reshuffle_plan::{JobSpec, Stream};
 use reshuffle_samples::Demand;
 use reshuffle_wire::{control::Goal, file_order::RANGE_BYTES};
 
-/// Of the corpus. A longer epoch is more than the store may serve a second time, so it waits for copies anyway.
+/// The share of the corpus. A longer epoch is more than the store may serve a second time, so it waits for copies
+/// anyway.
 const SHORT_EPOCH: f64 = 1.0 / 16.0;
 
 /// Workers may fetch from a sender that has only just joined.

@@ -15,7 +15,7 @@ use super::{
     watchdog::ReadWatchdog,
 };
 
-/// They take 64 MiB.
+/// So many claims take 64 MiB.
 const MAX_WAITING_CLAIMS: usize = 2 << 20;
 
 pub struct LabelChecker {

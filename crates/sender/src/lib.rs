@@ -118,7 +118,7 @@ pub struct Sender {
     has_peers: bool,
     on_welcome: OnWelcome,
     eraser: Eraser,
-    /// Of the release that the last goal leads up to.
+    /// The serial of the release that the last goal leads up to.
     goal_serial: u64,
     /// The master that has welcomed it has given it a part of `--rate`.
     has_a_share: bool,

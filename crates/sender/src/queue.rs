@@ -20,7 +20,7 @@ use super::{
 
 /// Encoding pauses while this much is ready, unless the lead is longer.
 const READY_BYTES: u64 = 16 << 20;
-/// It runs so far ahead of the link. That keeps the encoders busy while the event loop waits for a core.
+/// The queue runs so far ahead of the link. That keeps the encoders busy while the event loop waits for a core.
 const LEAD: Duration = ms(15);
 /// Where reads are slow to come.
 const REMOTE_LEAD: Duration = ms(200);
@@ -95,7 +95,7 @@ impl<T> SendQueue<T> {
         self.submit_while(pool, sizes, |_, _| true);
     }
 
-    /// The same, until `may_go` refuses one. That is also told how many the pool has.
+    /// Submits batches, until `may_go` refuses one. That is also told how many the pool has.
     pub fn submit_while(
         &mut self,
         pool: &mut dyn TaskPool,

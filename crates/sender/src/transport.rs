@@ -67,7 +67,7 @@ pub enum Event {
 pub enum Room {
     Free,
     Full,
-    /// Its link has gone, and the worker will ask again.
+    /// The worker's link has gone, and the worker will ask again.
     Closed,
 }
 
@@ -76,9 +76,9 @@ pub enum Room {
 pub enum Departure {
     /// As bursts, through [`Transport::send_stream`].
     Queued,
-    /// Its encoder sends it.
+    /// The batch's encoder sends it.
     InOnePass,
-    /// The same, but not yet.
+    /// The batch's encoder will send it, but not yet.
     Later,
 }
 

@@ -302,7 +302,7 @@ impl Transport for UnicastTransport {
         ));
     }
 
-    /// It goes first, as a repair does, since blocks wait for it in the worker's memory.
+    /// A verdict goes first, as a repair does, since blocks wait for it in the worker's memory.
     fn send_verdict(&mut self, asked: FetchId, verdict: Option<Verdict>, _: &mut Outbox) {
         self.links.end_request(asked);
         let answer = FromRelay::LabelsChecked { number: asked.ticket, verdict };

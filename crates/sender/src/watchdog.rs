@@ -10,8 +10,8 @@ const MOST_PATIENCE: Duration = ms(480_000);
 pub struct ReadWatchdog {
     /// What is read.
     subject: &'static str,
-    /// It doubles whenever a hang ends by itself. Two very slow senders would otherwise lose their work to each
-    /// other for ever.
+    /// The patience doubles whenever a hang ends by itself. Two very slow senders would otherwise lose their work
+    /// to each other for ever.
     patience: Duration,
     reads_made: u64,
     /// Since when reads have been under way, and none has ended.

@@ -39,7 +39,7 @@ const BITS_PER_SECOND: u64 = 18_000_000_000;
 const SECRET: [u8; 20] = [7; 20];
 const TICK: Duration = Duration::from_micros(500);
 
-/// Its samples have one of a few contents.
+/// The corpus's samples have one of a few contents.
 struct SmallCorpus {
     contents: Vec<(Label, Vec<u8>)>,
     /// The last byte of each sample has changed.

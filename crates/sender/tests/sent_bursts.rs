@@ -44,7 +44,7 @@ const SAMPLES: u64 = 23;
 struct CountingCorpus {
     bytes: Vec<u8>,
     label: Label,
-    /// Of stripes, in however many pieces.
+    /// The reads of stripes, in however many pieces.
     reads: AtomicUsize,
     is_down: AtomicBool,
     /// These have changed in their first stripe.

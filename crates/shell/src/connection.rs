@@ -15,7 +15,7 @@ pub struct Connection {
     pub is_dialled: bool,
     /// The machine that it was dialled to, once that is known.
     pub host: Option<IpAddr>,
-    /// It was accepted by the listener for workers.
+    /// The connection was accepted by the listener for workers.
     pub is_from_peer: bool,
     /// The peer will send no more.
     pub has_hung_up: bool,

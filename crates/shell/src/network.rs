@@ -80,7 +80,7 @@ pub struct Network {
     multicast_interface: Option<Interface>,
     outlet: Arc<MulticastOutlet>,
     interface_options: InterfaceOptions,
-    /// Of the master that the node follows. By default, workers are reached the same way.
+    /// The address of the master that the node follows. By default, workers are reached the same way.
     master_host: Option<IpAddr>,
     /// The link to that master, and when it was welcomed.
     followed: Option<(LinkId, Time)>,

@@ -25,7 +25,7 @@ const MUCH_BYTES: usize = 64 << 10;
 /// A thread passes messages on after each such step, and ends its loan after so many, so that other links get a turn.
 const LOAN_STEP_BYTES: usize = 256 << 10;
 const LOAN_BYTES: usize = 32 << 20;
-/// It also ends its loan once it is so far ahead of the machine, which may have stopped reading from the link.
+/// A thread also ends its loan once it is so far ahead of the machine, which may have stopped reading from the link.
 const READ_AHEAD_BYTES: usize = 3 << 20;
 
 /// A whole message, without its length.
@@ -59,9 +59,9 @@ pub struct Reader {
     /// What the machine has yet to get, and the error that came after it.
     messages: Vec<Message>,
     error: Option<io::Error>,
-    /// Of those, and of the messages that a thread has yet to report.
+    /// The bytes of those, and of the messages that a thread has yet to report.
     ahead_bytes: Arc<AtomicUsize>,
-    /// Of the messages since the last read, or loan, began.
+    /// The bytes of the messages since the last read, or loan, began.
     fresh_bytes: Option<usize>,
     brings_much: bool,
     has_spoken: bool,

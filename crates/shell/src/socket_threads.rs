@@ -66,7 +66,7 @@ struct Shared {
     pool: Pool,
 }
 
-/// It has at most two jobs for each link.
+/// A line has at most two jobs for each link.
 #[derive(Default)]
 struct Line {
     jobs: VecDeque<(LinkId, Job)>,

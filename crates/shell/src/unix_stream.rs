@@ -14,7 +14,7 @@ use crate::stream::Stream;
 
 pub struct UnixStream {
     socket: mio::net::UnixStream,
-    /// Its descriptor goes with the next bytes that are written.
+    /// The list's descriptor goes with the next bytes that are written.
     attached: Mutex<Option<Arc<List>>>,
 }
 

@@ -27,7 +27,7 @@ pub struct Breakdown {
     ends: Time,
     /// The broken workers, if the job could do without them.
     dispensable: BTreeSet<String>,
-    /// Those of them that must yet be told to leave.
+    /// The subset of them that must yet be told to leave.
     untold: BTreeSet<String>,
 }
 

@@ -11,7 +11,7 @@ use reshuffle_wire::{
 use crate::{impostor::Impostor, world::World};
 
 impl World {
-    /// It starts from a true record, and keeps that one's seal.
+    /// The forgery starts from a true record, and keeps that one's seal.
     pub fn forge_record(&mut self, until: Time) {
         let [source, master] = [(); 2].map(|()| self.random.below(self.scenario.masters));
         let Some(mut record) = self.ledger_stores[source].record().cloned() else { return };

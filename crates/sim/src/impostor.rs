@@ -22,7 +22,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Impostor {
     hello: ToMaster,
-    /// Its clones are further calls of the same process.
+    /// The impostor's clones are further calls of the same process.
     holder: Rc<RefCell<JobHolder>>,
     master: usize,
     link: Option<LinkId>,

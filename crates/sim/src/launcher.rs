@@ -19,7 +19,7 @@ const SKIPPED_PERCENT: [u32; 6] = [0, 0, 0, 5, 50, 90];
 /// A process group that lacks some of the job's members.
 pub struct Group {
     pub members: Membership,
-    /// Its trainers ask for their validation parts before any epoch, if the job has a split.
+    /// The group's trainers ask for their validation parts before any epoch, if the job has a split.
     pub validates_first: bool,
     /// The workers whose trainers have joined it.
     named_by: BTreeSet<String>,

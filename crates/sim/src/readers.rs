@@ -147,7 +147,7 @@ impl Scenario {
         self.scale_disks_and_links(factor);
     }
 
-    /// They grow with an epoch's bytes, so that the job takes as long as it did.
+    /// Disks and links grow with an epoch's bytes, so that the job takes as long as it did.
     pub(crate) fn scale_disks_and_links(&mut self, factor: u64) {
         let disks = self.workers.iter_mut().map(|worker| &mut worker.disk_bytes);
         let between_peers = self.link.peers.as_mut().map(|peers| &mut peers.bits_per_second);

@@ -45,7 +45,7 @@ impl World {
         })
     }
 
-    /// Those that the job has gone on without call one master, and vote if it asks them.
+    /// The workers that the job has gone on without call one master, and vote if it asks them.
     pub fn wake_replaced_workers(&mut self, until: Time) {
         let (releases, master) = (self.launcher.borrow().releases, self.random.below(self.scenario.masters));
         // The first release since may have been under way.

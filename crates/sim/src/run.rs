@@ -42,7 +42,7 @@ const LONGEST_BATCH: u64 = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
-    /// Of every message and the time that it arrived.
+    /// The hash of every message and the time that it arrived.
     pub fingerprint: u64,
     pub releases: u64,
     pub simulated: Duration,
@@ -53,7 +53,7 @@ pub struct Outcome {
 
 #[derive(Debug, Default)]
 pub struct Sweep {
-    /// Of the seeds that passed.
+    /// The sum of the seeds that passed.
     pub total: Outcome,
     pub failures: BTreeMap<u64, String>,
 }

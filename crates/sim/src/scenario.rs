@@ -121,7 +121,7 @@ pub struct Scenario {
     pub shares_a_ledger: bool,
     pub job: Option<JobName>,
     pub has_credentials: bool,
-    /// Of a ledger.
+    /// The longest save of a ledger.
     pub longest_save: Duration,
     pub senders: usize,
     pub relays: usize,
@@ -734,7 +734,7 @@ impl Scenario {
         self.trainers_resume = self.fault_mix == FaultMix::Random;
     }
 
-    /// Its samples are like the others. Most fixed disks are given room for a part.
+    /// The split's samples are like the others. Most fixed disks are given room for a part.
     pub fn add_validation(&mut self, random: &mut Random) {
         let samples = self.spec.sizes.samples() as usize;
         let most = if self.long_pass.is_some() { samples / 20 } else { samples / random.pick(&[1, 4, 20]) };
@@ -752,7 +752,7 @@ impl Scenario {
         Membership::numbered(self.members).expect("a scenario has members")
     }
 
-    /// Those that this master is started with.
+    /// The members that this master is started with.
     pub fn members_for(&self, master: Host) -> Membership {
         self.launches.members_for(master).cloned().unwrap_or_else(|| self.first_members())
     }

@@ -20,7 +20,7 @@ use crate::{
     world::World,
 };
 
-/// Of a worker's copy of the job record under 0.2.0.
+/// The version of a worker's copy of the job record under 0.2.0.
 const OLD_VERSION: u32 = 5;
 
 impl World {

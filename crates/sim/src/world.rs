@@ -65,7 +65,7 @@ pub struct World {
     pub pools: Vec<PoolHandle>,
     /// One for each master, or one for all.
     pub ledger_stores: Vec<LedgerStore>,
-    /// Of the masters that run.
+    /// The handles of the masters that run.
     pub ledger_handles: BTreeMap<Host, LedgerHandle>,
     /// Whether etcd's leader would leave the lease to another master.
     pub leader_yields: Rc<Cell<bool>>,

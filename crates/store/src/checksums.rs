@@ -12,7 +12,8 @@ use twox_hash::XxHash3_128;
 const LEAST_BYTES: usize = 32 << 10;
 const LEAST_PRUNED: usize = 1024;
 
-/// Of bytes and of their hash together, so one that was made for another copy passes nothing but the same bytes.
+/// A checksum of bytes and of their hash together, so one that was made for another copy passes nothing but the
+/// same bytes.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Checksum([u64; 2]);
 
@@ -32,7 +33,7 @@ impl Checksum {
 #[derive(Debug, Default)]
 pub(crate) struct Checksums {
     by_record: FxHashMap<RecordId, Checksum>,
-    /// Those of records that have gone are dropped once there are so many.
+    /// The checksums of records that have gone are dropped once there are so many.
     prune_at: usize,
 }
 

@@ -31,7 +31,7 @@ pub(crate) struct Held {
     /// So that a move can size its new record without reading the old one.
     pub key_bytes: u16,
     pub saving: Saving,
-    /// It was on the disk when the store was opened, or was moved from such a copy.
+    /// The sample was on the disk when the store was opened, or was moved from such a copy.
     pub is_recovered: bool,
     /// When its bytes were last hashed. Absent if this process never has.
     pub verified_in: Option<Round>,
@@ -79,7 +79,7 @@ struct Row {
     verified_in: Option<Round>,
 }
 
-/// Of a sample that lies in pieces, is large, or has a long key.
+/// The shape of a sample that lies in pieces, is large, or has a long key.
 #[derive(Debug)]
 struct Shape {
     extents: Box<[(u64, u64)]>,
@@ -179,7 +179,7 @@ impl Holdings {
         touch(copies.filter_map(|held| self.rows.get(held.row_hint as usize)));
     }
 
-    /// Those rows take the place of the next that are removed.
+    /// The last rows take the place of the next that are removed.
     pub fn prefetch_last(&self, count: usize) {
         self.prefetch(&Vec::from_iter(self.rows.iter().rev().take(count).map(|row| row.sample)));
     }

@@ -20,7 +20,7 @@ pub(crate) struct Reader<'a> {
     window: Vec<u8>,
     /// The stretches in which the next records lie, the last first.
     ahead: Vec<Range<u64>>,
-    /// Of the last read that failed.
+    /// The error of the last read that failed.
     pub error: Option<io::Error>,
 }
 

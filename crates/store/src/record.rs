@@ -27,7 +27,7 @@ use crate::{
 pub(crate) const CELL_BYTES: u64 = 8;
 /// Every version keeps the first three rows above, so an intact record of another is never taken for damage.
 pub(crate) const VERSION: u8 = 3;
-/// It differs only in that the key is not packed, and is still written for those that are not worth it.
+/// This version differs only in that the key is not packed, and is still written for those that are not worth it.
 const PLAIN_KEY_VERSION: u8 = 2;
 const PREFIX_BYTES: usize = 12;
 const LEN_BITS: u32 = 20;

@@ -55,7 +55,7 @@ struct IndexPass {
 #[derive(Default)]
 struct Step {
     changes: BTreeMap<RecordId, Change>,
-    /// Of the whole samples, since each is hashed once it has moved.
+    /// The bytes of the whole samples, since each is hashed once it has moved.
     data_bytes: u64,
     index_bytes: u64,
 }

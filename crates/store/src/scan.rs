@@ -23,7 +23,7 @@ pub(crate) struct Scan {
     is_in_damage: bool,
     /// How many damaged stretches lie between the records.
     pub damaged: usize,
-    /// Of the last read that failed. An unreadable page counts as damage too.
+    /// The error of the last read that failed. An unreadable page counts as damage too.
     pub error: Option<io::Error>,
 }
 
@@ -171,7 +171,7 @@ mod tests {
         record.encode(Slot::at(offset as u64, record.slot_bytes().unwrap()))
     }
 
-    /// Its key spells out a record that is right for its place.
+    /// The record's key spells out a record that is right for its place.
     fn nested_record_at(offset: usize) -> Vec<u8> {
         let key_at = offset + record_at(offset, b"MARK").windows(4).position(|it| it == b"MARK").unwrap();
         let inner_at = key_at.next_multiple_of(CELL_BYTES as usize);

@@ -42,7 +42,7 @@ pub struct Store {
     pub(crate) recovery: Recovery,
     pub(crate) is_in_memory: bool,
     pub(crate) index: Index,
-    /// Of the data file.
+    /// The space of the data file.
     pub(crate) space: Space,
     pub(crate) runs: Runs,
     pub(crate) landing: Landing,
@@ -84,7 +84,7 @@ pub struct Recovery {
 pub enum Origin {
     Own,
     Empty,
-    /// Of the same job, so its samples and its worker's record were kept.
+    /// The folder is of the same job, so its samples and its worker's record were kept.
     OtherWorker,
     /// The header was missing or damaged. The worker's record is lost, but samples of this job were kept.
     Unknown,
@@ -98,7 +98,7 @@ pub enum Verdict<T = ()> {
     Damaged,
     /// The disk returned this error. The sample is still held.
     Unreadable(String),
-    /// It was moved or removed meanwhile, so nothing is known.
+    /// The copy was moved or removed meanwhile, so nothing is known.
     Outdated,
 }
 
@@ -135,7 +135,7 @@ impl Store {
         self.held.prefetch(samples);
     }
 
-    /// The same items, whose samples are prefetched a few hundred at a time.
+    /// The given items, whose samples are prefetched a few hundred at a time.
     pub fn prefetching<T>(
         &self,
         items: impl IntoIterator<Item = T>,
@@ -227,7 +227,7 @@ impl Store {
         self.index.space.end()
     }
 
-    /// Of the held samples.
+    /// The mean key length of the held samples.
     pub fn mean_key_bytes(&self) -> f64 {
         self.held.mean_key_bytes()
     }
@@ -354,7 +354,7 @@ impl Store {
         self.placed_from(0)
     }
 
-    /// The same, without the first so many.
+    /// The placed samples, without the first so many.
     pub fn placed_from(&self, first: usize) -> impl ExactSizeIterator<Item = (RecordId, u64)> {
         let records = self.batch.records[first..].iter();
         records.map(|(_, it)| (it.sample, it.extents.first().map_or(0, |&(offset, _)| offset)))

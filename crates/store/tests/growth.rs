@@ -11,7 +11,7 @@ use common::open;
 use reshuffle_plan::{Cohort, Departure, SampleId};
 use reshuffle_store::{Disk, File, Label, MemoryDisk};
 
-/// It seems to have room, but refuses to lengthen a file for so many calls.
+/// The disk seems to have room, but refuses to lengthen a file for so many calls.
 struct BrieflyFull {
     refusals: u64,
     calls: AtomicU64,

@@ -28,7 +28,7 @@ pub enum Role {
 impl Role {
     pub const ALL: [Self; 6] =
         [Self::Master, Self::Sender, Self::Relay, Self::Worker, Self::Operator, Self::Monitor];
-    /// Those that may read the status and the metrics, the least powerful first.
+    /// The roles that may read the status and the metrics, the least powerful first.
     pub const READERS: &[Self] = &[Self::Monitor, Self::Operator, Self::Master];
 
     pub fn name(self) -> &'static str {

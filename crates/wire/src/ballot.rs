@@ -82,7 +82,7 @@ pub struct Standing {
     pub has_settled_workers: bool,
     /// The number of the latest record that it knows.
     pub record: BallotNumber,
-    /// It has been given `init`, and has yet to carry that out.
+    /// The master has been given `init`, and has yet to carry that out.
     pub has_the_word: bool,
     pub is_listed_first: bool,
     pub term: Term,

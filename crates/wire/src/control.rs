@@ -176,7 +176,7 @@ pub enum ToMaster {
         worker: String,
         /// Present if the machine came after the launch had begun.
         joining: Option<JoiningId>,
-        /// Its command has ended.
+        /// The machine's command has ended.
         has_ended: bool,
         /// Only the launch's head is told which members are unheard, since that list can be long.
         #[serde(default)]
@@ -229,21 +229,22 @@ pub struct WorkerInfo {
     pub disk: DiskLimit,
     /// The launch that it was started for, if any.
     pub launch: Option<LaunchId>,
-    /// It is not the first process under its name in that launch, and so may have forgotten that the launch took effect.
+    /// The worker is not the first process under its name in that launch, and so may have forgotten that the launch
+    /// took effect.
     #[serde(default)]
     pub rejoins: bool,
     /// The identity of its store, which only masters are told. Other workers do hear of its incarnation.
     pub folder_secret: u64,
     pub holder: HolderSummary,
     pub course: Course,
-    /// Its disk has the samples that an earlier job on the same corpus left.
+    /// The worker's disk has the samples that an earlier job on the same corpus left.
     #[serde(default)]
     pub is_heir: bool,
     /// The addresses in its `--master`.
     pub masters: Vec<String>,
     /// The index of the one that it has dialled.
     pub dialled: u32,
-    /// It has found its name taken, and has had no part in a release since.
+    /// The worker has found its name taken, and has had no part in a release since.
     pub was_turned_away: bool,
 }
 
@@ -296,7 +297,7 @@ pub struct WorkerReport {
     /// How often it has decoded, written, checked or synced samples. While this rises, it is getting on.
     #[serde(default)]
     pub disk_tasks: u64,
-    /// It has stopped reading the stream until its disk has caught up.
+    /// The worker has stopped reading the stream until its disk has caught up.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_disk_behind: bool,
     /// While its trainers wait at the barrier: the only peer whose samples it still lacks.
@@ -312,7 +313,7 @@ pub struct WorkerReport {
     /// Present while it can do no work at all. `problem` has the words.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub breakdown: Option<Breakdown>,
-    /// Its trainers wait for samples of the released slice, and its file system is full.
+    /// The worker's trainers wait for samples of the released slice, and its file system is full.
     #[serde(default)]
     pub is_starved: bool,
     /// With readers: this process has given a trainer a slice.
@@ -387,7 +388,7 @@ impl WorkerReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GoalProgress {
     pub goal: GoalId,
-    /// It has room for the segments before this one.
+    /// The worker has room for the segments before this one.
     pub segment_limit: u32,
     pub held_samples: u32,
     pub slice_samples: u32,
@@ -429,7 +430,8 @@ pub struct SenderReport {
     /// Only some of its reads fail for now, so it can do its work if it may skip those.
     #[serde(default)]
     pub reads_on: bool,
-    /// Its stream waits for a plan, and has nothing else under way. To take its segments back would waste no read.
+    /// The sender's stream waits for a plan, and has nothing else under way. To take its segments back would waste
+    /// no read.
     #[serde(default)]
     pub waits_for_a_plan: bool,
     #[serde(default)]
@@ -440,7 +442,7 @@ pub struct SenderReport {
     /// Present if it can send a stream in file order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_order: Option<Box<FileOrderOffer>>,
-    /// Of its datagrams.
+    /// The MTU of its datagrams.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mtu: Option<u16>,
     /// Present once it knows that one is due.

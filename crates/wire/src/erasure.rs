@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ErasureReport {
-    /// It has done what it can for the release with this serial.
+    /// The node has done what it can for the release with this serial.
     pub serial: u64,
     /// Why some are left. It goes on trying.
     pub problem: Option<String>,
@@ -15,7 +15,7 @@ pub struct ErasureReport {
 /// never waits.
 pub type Eraser = Box<dyn Fn(&JobSpec, u64) -> ErasureReport>;
 
-/// Those that the release before this one was made without.
+/// The removals that the release before this one was made without.
 pub fn removals_due_by(spec: &JobSpec, serial: u64) -> impl Iterator<Item = &Removal> {
     spec.removals().iter().filter(move |removal| removal.after_serial < serial.saturating_sub(1))
 }

@@ -61,7 +61,7 @@ impl JobState {
         self.release.as_ref()?.epoch.checked_add(1).map(Portion::from)
     }
 
-    /// Its course, as of this goal of a master in this term.
+    /// The job's course, as of this goal of a master in this term.
     pub fn course(&self, term: Term, goal: GoalId) -> Course {
         Course {
             serial: self.serial(),
@@ -79,7 +79,7 @@ impl JobState {
 /// it. So ledgers and workers keep it, and a new master takes the one with the latest term and goal.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Course {
-    /// Of the release that it follows.
+    /// The serial of the release that it follows.
     pub serial: u64,
     pub term: Term,
     pub goal: GoalId,
@@ -103,7 +103,7 @@ pub struct JoiningId(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EffectiveLaunch {
     pub id: LaunchId,
-    /// Of the last release before it.
+    /// The serial of the last release before it.
     pub after_serial: u64,
     /// That release had other members than the launch.
     pub has_other_members: bool,

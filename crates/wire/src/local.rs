@@ -106,14 +106,15 @@ pub struct Holding {
     pub rank: LocalRank,
     pub lease: Lease,
     pub release: Release,
-    /// It has asked for another since.
+    /// The trainer has asked for another since.
     pub has_left: bool,
 }
 
 /// For the worker's part of the validation split. Answered by `Refused`, or as follows; by `Waiting` meanwhile.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ValidationRequest {
-    /// Those who divide the split: the last release's members, or the job's. By default the first, if there is one.
+    /// The members who divide the split: the last release's members, or the job's. By default the first, if there
+    /// is one.
     pub members: Option<Membership>,
     /// With a position this is as `Locate`. Without, it is answered by `Slice` once the whole part is there.
     pub position: Option<u32>,
@@ -130,7 +131,7 @@ pub struct LocalRank {
 #[allow(clippy::large_enum_variant, reason = "a response is sent as soon as it is made")]
 pub enum Response {
     Waiting(Progress),
-    /// Its list lacks the samples that have yet to arrive, since a key comes only with its bytes.
+    /// The slice's list lacks the samples that have yet to arrive, since a key comes only with its bytes.
     Slice(SliceHeader),
     Listed(Entry),
     Located(Entry),
@@ -178,7 +179,7 @@ pub struct Progress {
 pub struct SliceHeader {
     pub lease: Lease,
     pub job: JobId,
-    /// Of its release.
+    /// The serial of its release.
     pub serial: u64,
     pub epoch: Epoch,
     /// Nodes count so many more.

@@ -54,7 +54,7 @@ pub struct Announcement {
     pub number: u32,
     pub block_bytes: u32,
     pub shard_limit: u8,
-    /// Of the block's header, which holds the hashes of its samples.
+    /// The digest of the block's header, which holds the hashes of its samples.
     pub header_digest: [u8; 16],
 }
 

@@ -65,7 +65,8 @@ pub enum FromPeer {
     Welcome { needs_receipts: bool, is_slow: bool, callers: u8, percent_held: u8 },
     /// The owner has too many callers, and hangs up.
     Busy,
-    /// Its tail is plain [blocks](crate::block) of these lengths and with these vouchers. Samples that the owner lacks are left out.
+    /// The message's tail is plain [blocks](crate::block) of these lengths and with these vouchers. Samples that
+    /// the owner lacks are left out.
     Blocks(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<(u32, Voucher)>),
     /// The owner sends all that the job's cap allows, so what one caller gets says nothing of its speed.
     AtItsCap,

@@ -27,7 +27,8 @@ pub struct Status {
     /// The last launch by `reshuffle run` that has taken effect, or zero.
     #[serde(default)]
     pub launch: LaunchId,
-    /// Of the master's process that says this, which has posted it in its folder. Absent when none is running.
+    /// The incarnation of the master's process that says this, which has posted it in its folder. Absent when none
+    /// is running.
     #[serde(default)]
     pub master_incarnation: Option<Incarnation>,
     /// Tells this run of the job from others with the same settings. Absent while the master knows of no record.
@@ -173,7 +174,7 @@ pub struct LaunchReport {
     /// Former members, however they have left.
     #[serde(default)]
     pub outsiders: Vec<String>,
-    /// Those of them that were removed for their silence.
+    /// The subset of them that were removed for their silence.
     #[serde(default)]
     pub evicted: Vec<String>,
     /// The worker is silent, though it may be connected.
@@ -239,7 +240,7 @@ impl CorpusPaths {
 pub struct EpochFigures {
     pub serial: u64,
     pub epoch: Epoch,
-    /// It was only the rest of the epoch, after a checkpoint.
+    /// The release was only the rest of the epoch, after a checkpoint.
     #[serde(default)]
     pub is_rest: bool,
     pub workers: u32,
@@ -368,7 +369,7 @@ pub struct WorkerStatus {
     /// Absent until its trainers have read the released slice for a second.
     #[serde(default)]
     pub reading: Option<crate::control::Reading>,
-    /// It holds its slice of the next epoch, verified and durable.
+    /// The worker holds its slice of the next epoch, verified and durable.
     pub ready: bool,
     pub held_samples: u32,
     pub slice_samples: u32,

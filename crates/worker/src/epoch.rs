@@ -38,7 +38,7 @@ pub struct EpochState {
     memory: Memory,
     pub spec: JobSpec,
     pub job: JobState,
-    /// Of the record that the roster and the release are from.
+    /// The number of the record that the roster and the release are from.
     pub record_number: BallotNumber,
     /// No trainer gets a slice while the release waits to be saved, or a drop for its ballot to end.
     pub withholds_the_slice: bool,
@@ -68,7 +68,7 @@ pub struct EpochState {
     newcomers: Vec<SampleId>,
     /// The serial of the last release that was planned for while it was not filling, and the size of our slice of it.
     outgoing: (u64, u64),
-    /// Of the plan that the cache follows.
+    /// The exchange of the plan that the cache follows.
     exchange: Option<Arc<ExchangePlan>>,
     begun: Option<Begun>,
     validation: Vec<ValidationPart>,
@@ -97,7 +97,7 @@ enum Phase {
 
 /// The release whose slice local trainers have. It is the last, or an earlier one of the same history.
 enum InHand {
-    /// They have none, or all have asked for another.
+    /// Trainers have none, or all have asked for another.
     Nothing,
     /// None has been heard from since this process began. They have left the slices of all releases before this.
     Unknown {
@@ -548,7 +548,7 @@ impl EpochState {
         self.phase = Phase::Planning { is_outdated: false };
     }
 
-    /// It can wait for as long as the trainers' own slice is being refilled.
+    /// The plan can wait for as long as the trainers' own slice is being refilled.
     pub fn foresee_if_due(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) {
         let has_time = cache.plan().kept_room_bytes() == 0 || cache.plan().is_complete();
         let is_due = self.is_in_effect() && !self.foresight.is_under_way && has_time;

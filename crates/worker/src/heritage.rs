@@ -10,9 +10,9 @@ use crate::WorkerRecord;
 /// Says which worker was left with which samples.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heritage {
-    /// Of the earlier job.
+    /// The settings of the earlier job.
     pub spec: JobSpec,
-    /// Its last.
+    /// The earlier job's last release.
     pub release: Release,
 }
 

@@ -65,7 +65,7 @@ impl NeedsReporter {
         if let Phase::Sent { goal, .. } = self.phase { Some(goal) } else { None }
     }
 
-    /// It stops short of unverified side information, or senders would make up for that with plain packets.
+    /// The limit stops short of unverified side information, or senders would make up for that with plain packets.
     pub fn segment_limit(&self) -> u32 {
         match self.phase {
             Phase::Sent { verified_until, .. } if self.unsent.is_empty() => {

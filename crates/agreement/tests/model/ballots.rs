@@ -38,7 +38,7 @@ impl Case {
         })
     }
 
-    /// Those, and a standby.
+    /// The holders that a master can ask, and a standby.
     pub fn askable(&self, state: &State, master: usize) -> u16 {
         self.others(state, master) | u16::from(self.has_copies) << STANDBY
     }
@@ -258,7 +258,7 @@ impl Attempt {
         self.ballot.number().master.0 < seat.process.0
     }
 
-    /// Those under which a worker has answered.
+    /// The names under which a worker has answered.
     pub fn names(&self) -> u16 {
         (0..FIRST_LEDGER).filter(|&place| self.answers[place].is_some()).map(|place| 1 << (place / 2)).sum()
     }

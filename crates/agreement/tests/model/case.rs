@@ -64,7 +64,7 @@ pub struct Case {
     pub ballots: u8,
     /// Each kind, and how often it may strike.
     pub faults: Vec<(Fault, u8)>,
-    /// Of all kinds together.
+    /// The most faults of all kinds together.
     pub most_faults: u8,
     /// Whether every message is a step, so that ballots and faults interleave. Otherwise they take turns.
     pub interleaves: bool,

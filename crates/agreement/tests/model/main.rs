@@ -52,7 +52,7 @@ struct Bounds {
     workers: usize,
     ballots: u8,
     interleaves: bool,
-    /// Of all kinds together.
+    /// The most faults of all kinds together.
     faults: u8,
 }
 

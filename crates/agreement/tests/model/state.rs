@@ -49,7 +49,7 @@ pub struct Proposed {
     pub record: Record<RecordIx>,
     /// Itself and its ancestors.
     pub line: u16,
-    /// Its open lists, by the position of each name.
+    /// The proposal's open lists, by the position of each name.
     pub lists: Vec<[Option<Seat>; NAMES.len()]>,
 }
 
@@ -131,7 +131,7 @@ impl State {
         state
     }
 
-    /// The same, but that the founding record no longer lists the third worker.
+    /// This state, but that the founding record no longer lists the third worker.
     pub fn without_the_third_vote(&self) -> Self {
         let (mut state, mut record) = (self.clone(), self.records[0].record.clone());
         Arc::make_mut(&mut record.voters).remove(NAMES[2]);

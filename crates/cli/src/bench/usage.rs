@@ -7,9 +7,9 @@ use serde::Serialize;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Usage {
-    /// Of all nodes of the role together.
+    /// The CPU time of all nodes of the role together.
     pub cpu_s: f64,
-    /// Of the largest.
+    /// The peak of the largest.
     pub peak_resident_bytes: u64,
 }
 

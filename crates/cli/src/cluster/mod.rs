@@ -72,7 +72,8 @@ pub struct Cluster {
 pub enum GivenManifest<'a> {
     /// The job keeps its changes and notes beside it. A URL that has no manifest gets one.
     Pinned(&'a ManifestPlace),
-    /// It must exist, and nothing is read or written beside it. A benchmark must not pass for a job that trains.
+    /// The manifest must exist, and nothing is read or written beside it. A benchmark must not pass for a job that
+    /// trains.
     ToRead(&'a ManifestPlace),
 }
 

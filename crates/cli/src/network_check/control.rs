@@ -61,11 +61,11 @@ pub struct Joined {
 /// Totals since the worker joined.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Counts {
-    /// Of the groups that it has joined.
+    /// The number heard of the groups that it has joined.
     pub groups_heard: u32,
     /// The largest IP packet that has arrived.
     pub mtu: u32,
-    /// Of the stream, each counted once.
+    /// The datagrams of the stream, each counted once.
     pub datagrams: u64,
     pub duplicates: u64,
     /// From the stream's first datagram to its latest.

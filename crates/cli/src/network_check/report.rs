@@ -31,7 +31,7 @@ pub struct Measurements {
     /// The stream and the probes.
     pub link_bytes: u64,
     pub absent_workers: usize,
-    /// Those that called and did not finish, and why.
+    /// The workers that called and did not finish, and why.
     pub failed_workers: BTreeMap<String, String>,
     pub workers: Vec<WorkerFigures>,
 }
@@ -51,9 +51,9 @@ pub struct WorkerFigures {
     pub duplicates: u64,
     /// From the first of those that arrived to the last.
     pub span_s: f64,
-    /// Of the stream: what went to the groups that its machine has joined.
+    /// The share of the stream: what went to the groups that its machine has joined.
     pub joined_share: f64,
-    /// Of the stream: what its interface received meanwhile. Absent on the sender's own machine.
+    /// The share of the stream: what its interface received meanwhile. Absent on the sender's own machine.
     pub port_share: Option<f64>,
     pub buffer_bytes: u64,
     pub overflows: u64,

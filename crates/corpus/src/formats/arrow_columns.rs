@@ -19,7 +19,7 @@ pub struct Projection {
     pub indices: Vec<usize>,
     /// By the types that the file declares.
     pub schema: RowSchema,
-    /// Those that the file's path gives.
+    /// The columns that the file's path gives.
     pub partition: Vec<(String, PartitionValue)>,
     pub conversion: Conversion,
     pub encoding: Encoding,

@@ -34,9 +34,9 @@ pub enum Contents {
 pub enum Columns {
     /// Nothing: it may be one moment of a recording.
     Unknown,
-    /// It has an input and a target, as has an example, but also a tagged word of a document.
+    /// A row has an input and a target, as has an example, but also a tagged word of a document.
     Labelled,
-    /// It is a whole example, in a format that TRL, Alpaca or ShareGPT defines.
+    /// A row is a whole example, in a format that TRL, Alpaca or ShareGPT defines.
     FineTuning,
 }
 

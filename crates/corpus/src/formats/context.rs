@@ -31,7 +31,7 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
-    /// Of the part that comes from other files. Zero if there is none.
+    /// The hash of the part that comes from other files. Zero if there is none.
     pub fn hash(self, path: &[u8]) -> u64 {
         match (self.listed, self.partitioning.values(path), self.exclusions.get(path), self.token_bytes) {
             (None, values, None, None) if values.is_empty() => 0,

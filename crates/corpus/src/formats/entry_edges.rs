@@ -8,7 +8,7 @@ const TAIL_BYTES: usize = 24;
 pub enum Ending {
     /// The entry is in a known format, and ends in a way that the format allows.
     WellFormed,
-    /// It has zeros where its format allows none, or is next to all zeros.
+    /// The entry has zeros where its format allows none, or is next to all zeros.
     Broken,
     Unknown,
 }

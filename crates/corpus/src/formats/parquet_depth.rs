@@ -10,7 +10,7 @@ const MAX_THRIFT_DEPTH: u8 = 32;
 /// The ids of `FileMetaData.schema` and `SchemaElement.num_children`.
 const SCHEMA: i64 = 2;
 const CHILDREN: i64 = 5;
-/// Those of the two sizes in a `PageHeader`.
+/// The ids of the two sizes in a `PageHeader`.
 const UNPACKED_BYTES: i64 = 2;
 const PACKED_BYTES: i64 = 3;
 

@@ -75,7 +75,7 @@ pub struct SharedSchema {
     /// With the path of the first file, here and below.
     columns: Option<(Vec<u8>, BTreeSet<String>)>,
     types: BTreeMap<FieldPath, (Vec<u8>, String)>,
-    /// Those that every file has.
+    /// The index columns that every file has.
     index_columns: Option<BTreeSet<String>>,
 }
 

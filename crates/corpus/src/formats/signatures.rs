@@ -48,7 +48,7 @@ pub fn records_by_start(path: &[u8], start: &[u8], file_bytes: u64) -> Option<&'
     })
 }
 
-/// The same, for the formats that are signed in their last [`END_BYTES`].
+/// The name of the format, for the formats that are signed in their last [`END_BYTES`].
 pub fn records_by_end(end: &[u8]) -> Option<&'static str> {
     match end {
         [0x82, 0xf4, 0x03, 0x03, b'O', b'R', b'C', _] => Some("ORC"),

@@ -40,7 +40,7 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// The same for samples with the same bytes, wherever they lie.
+    /// A value that is the same for samples with the same bytes, wherever they lie.
     pub fn content(&self) -> u64 {
         u64::from_le_bytes(self.uncompressed_hash.or(self.hash.first_chunk().copied()).unwrap_or_default())
     }

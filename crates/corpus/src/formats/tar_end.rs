@@ -42,14 +42,14 @@ struct Habits {
 /// The zeros after a shard's end marker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Padding {
-    /// They fill a record of the default length.
+    /// The zeros fill a record of the default length.
     #[default]
     Default,
     /// There are none, as the tar libraries of Go and Rust write it.
     Absent,
-    /// They fill a record of another length.
+    /// The zeros fill a record of another length.
     OtherRecord,
-    /// They fill no record of a length that is in use.
+    /// The zeros fill no record of a length that is in use.
     Unexplained,
 }
 

@@ -46,7 +46,7 @@ pub struct Checkpoint {
 /// The samples of one file, as they are logged.
 pub struct Recording<'a> {
     log: &'a Checkpoint,
-    /// Those since the last part.
+    /// The samples since the last part.
     samples: Vec<Extent>,
     parts: Vec<Range<u64>>,
 }

@@ -183,7 +183,7 @@ impl<'a> Sieve<'a> {
 
 /// A corpus as it is now, seen from a manifest. Both lists are sorted by path.
 pub struct Survey {
-    /// Those of the manifest's files that are still there.
+    /// The subset of the manifest's files that are still there.
     pub own: Vec<File>,
     /// The others that a new job would take for data.
     pub new: Vec<File>,

@@ -29,7 +29,7 @@ pub struct IndexOptions {
     /// For an addition, the bad rows that were allowed before. They replace the earlier manifest's, and are not counted.
     pub excused_rows: Option<BadRows>,
     pub selection: Selection,
-    /// Those of its globs that were not typed for this corpus, and so need match nothing.
+    /// The subset of its globs that were not typed for this corpus, and so need match nothing.
     pub inherited: BTreeSet<String>,
     /// The names under which the user gave the corpus's folders. A list of splits may lie above a link in one.
     pub typed_paths: Vec<PathBuf>,

@@ -34,7 +34,7 @@ const MOST_PARTS_AT_ONCE: usize = 256;
 /// So few stay in the cache, and their memory is used again.
 const PARTS_A_THREAD: usize = 4;
 
-/// Its file's place in [`Ranking::indexed`], and where it lies there.
+/// A sample's file's place in [`Ranking::indexed`], and where it lies there.
 type Sample = (usize, Extent);
 
 pub struct Ranking<'a> {

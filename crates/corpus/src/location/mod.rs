@@ -35,7 +35,7 @@ impl Location {
         text.to_str().map_or_else(|| Ok(Self::Folder(text.into())), str::parse)
     }
 
-    /// The same corpus, named so that the working directory does not matter.
+    /// This corpus, named so that the working directory does not matter.
     pub fn absolute(&self) -> Self {
         match self {
             Self::Folder(path) => {

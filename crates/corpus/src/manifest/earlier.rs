@@ -36,7 +36,7 @@ struct StoredFiles {
     exclude: BTreeSet<String>,
     validation: BTreeSet<String>,
     columns: BTreeSet<String>,
-    /// Its tokens, and the bytes of each.
+    /// A window's tokens, and the bytes of each.
     window: Option<(NonZeroU32, NonZeroU32)>,
     skips_metadata: bool,
     fingerprint: u128,

@@ -82,11 +82,12 @@ pub struct Files {
     /// The wrapping sum of the other files' fingerprints, which a listing in any order can check. Its top bits say
     /// which checks indexing has made.
     pub fingerprint: u128,
-    /// Those that are read in place and hold no sample, so that no entry speaks for them.
+    /// The files that are read in place and hold no sample, so that no entry speaks for them.
     pub without_samples: Vec<File>,
     /// Sorted by path.
     pub staged: Vec<StagedFile>,
-    /// Of every file, so that one can be checked without the entries. Empty if files have only a few samples each.
+    /// The tally of every file, so that one can be checked without the entries. Empty if files have only a few
+    /// samples each.
     pub tallies: Vec<(File, Tally)>,
     /// What compressed the staged samples.
     pub compressor: String,
@@ -131,7 +132,7 @@ pub struct FileNote {
     pub context: u64,
     /// Likewise, of the conversion that its rows were given.
     pub conversion: u64,
-    /// Its place in [`Files::schemas`].
+    /// The schema's place in [`Files::schemas`].
     pub schema: usize,
     pub end: TarEnd,
     /// How many of its samples the corpus's own list excludes.
@@ -169,7 +170,7 @@ pub struct StagedFile {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StagedCopy {
     pub bytes: u64,
-    /// Of its samples' hashes. It names the copy in the staging folder.
+    /// The hash of its samples' hashes. It names the copy in the staging folder.
     pub hash: [u8; 16],
 }
 
@@ -273,7 +274,7 @@ pub struct Place {
 }
 
 impl Entry {
-    /// Of the file with this number.
+    /// The entry of the file with this number.
     pub fn generated(synthetic: &Synthetic, number: u64) -> Self {
         let (size, hash, key) =
             (synthetic.size(SampleId(number)), synthetic.hash(number), Synthetic::key(number));

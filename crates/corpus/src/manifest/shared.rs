@@ -115,7 +115,7 @@ impl SharedManifest {
         Self(self.0.with_extension(extension))
     }
 
-    /// Its first [`Self::MAX_BYTES_BESIDE`] bytes, whatever they are.
+    /// The file's first [`Self::MAX_BYTES_BESIDE`] bytes, whatever they are.
     pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
         let mut bytes = Vec::new();
         Ok(LoneObject::new(&self.0)?

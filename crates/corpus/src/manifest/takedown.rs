@@ -18,7 +18,7 @@ use crate::CorpusError;
 
 const MARK_BYTES: usize = 16;
 
-/// It is stored beside the manifest, so its fields and its marks must keep their meaning.
+/// A takedown is stored beside the manifest, so its fields and its marks must keep their meaning.
 #[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Takedown {
@@ -36,8 +36,8 @@ pub struct Takedown {
 #[serde(deny_unknown_fields)]
 pub struct TakenSamples {
     pub samples: SampleSet,
-    /// They have the key of a sample that was taken down, and bytes that the takedown's own manifest is not known to
-    /// have. So each may be that sample in another encoding, or a new one.
+    /// These samples have the key of a sample that was taken down, and bytes that the takedown's own manifest is
+    /// not known to have. So each may be that sample in another encoding, or a new one.
     pub rewritten: SampleSet,
 }
 
@@ -82,7 +82,7 @@ impl Takedown {
         base64::encoded_len(self.samples.len() * MARK_BYTES, true) == Some(self.marks.len())
     }
 
-    /// Its samples, if it was made on the manifest with this digest.
+    /// The takedown's samples, if it was made on the manifest with this digest.
     pub fn samples_in(&self, digest: [u8; 32]) -> Option<&SampleSet> {
         (self.manifest == digest).then_some(&self.samples)
     }
@@ -138,7 +138,7 @@ impl Takedown {
         Ok(found.into_iter().map(sets).collect())
     }
 
-    /// Those of these samples of the `whole` manifest whose keys it does not have.
+    /// The subset of these samples of the `whole` manifest whose keys it does not have.
     pub fn unnamed_among(&self, whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
         if samples.is_empty() {
             return Ok(SampleSet::default());

@@ -32,7 +32,7 @@ fn entry(key: &[u8], path_bytes: usize, offset: u64) -> Entry {
     }
 }
 
-/// Its last entry spills.
+/// The manifest's last entry spills.
 fn five_samples(path: &Path) -> (Vec<u8>, Vec<Label>) {
     let manifest = forge(path, 5, &|id| {
         let key = vec![b'a' + id.0 as u8; if id == SampleId(4) { 60 } else { 3 }];

@@ -34,7 +34,8 @@ use crate::{
     seal::{seal, unseal},
 };
 
-/// It differs from a manifest's, so that no version that lacks views takes one for a damaged manifest and replaces it.
+/// A view's magic differs from a manifest's, so that no version that lacks views takes one for a damaged manifest
+/// and replaces it.
 pub const MAGIC: &[u8; HEADER_BYTES - 1] = b"reshuffle view\n\0\0\0\0";
 const VERSION: u8 = b'1';
 

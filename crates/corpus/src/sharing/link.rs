@@ -44,9 +44,9 @@ pub trait Guard: Send + Sync {
 /// The first message on a link. The answer is whether the sender takes it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Hello {
-    /// Of these messages, of the manifest, and of the compressor.
+    /// The versions of these messages, of the manifest, and of the compressor.
     versions: (u8, u8, String),
-    /// Of the manifest whose samples are wanted. `None` for indexing.
+    /// The digest of the manifest whose samples are wanted. `None` for indexing.
     pub digest: Option<[u8; 32]>,
 }
 

@@ -108,7 +108,7 @@ struct Wanted<'a> {
 
 enum State {
     AskHolder,
-    /// Its holder cannot stage it.
+    /// The file's holder cannot stage it.
     StageHere,
     ReadStorage,
     Done(Result<Vec<u8>, ReadError>),

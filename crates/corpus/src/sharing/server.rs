@@ -38,13 +38,13 @@ pub struct Holder {
     pub parts: PartMaker,
     /// By their manifests' digests.
     shelves: Mutex<FxHashMap<[u8; 32], Arc<Shelf>>>,
-    /// Of this sender's whole share.
+    /// The staging of this sender's whole share.
     pub staging: Arc<Activity>,
     pub started_at: SystemTime,
 }
 
 impl ShareServer {
-    /// It reads no other corpus than this one, and keeps its copies under `staging_root`.
+    /// The server reads no other corpus than this one, and keeps its copies under `staging_root`.
     pub fn start(
         listener: TcpListener,
         guard: Arc<dyn Guard>,

@@ -26,7 +26,7 @@ use crate::{
 const MOST_BYTES_AN_ANSWER: u64 = 256 << 20;
 const STAGE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const MIRROR_AGAIN_AFTER: Duration = Duration::from_secs(60);
-/// Those that have been begun share the port with the first reads of an early start.
+/// Files that have been begun share the port with the first reads of an early start.
 const FILES_AHEAD_AT_ONCE: usize = 2;
 
 pub struct Shelf {

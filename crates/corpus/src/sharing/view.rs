@@ -13,7 +13,7 @@ use super::{
 pub struct Sharing {
     /// As `HOST:PORT`, in the same order on every machine.
     pub(super) senders: Arc<[String]>,
-    /// Its own number among those, unless it only asks.
+    /// This sender's own number among those, unless it only asks.
     pub(super) own: Option<(usize, Arc<server::Holder>)>,
     pub(super) guard: Arc<dyn Guard>,
 }

@@ -61,7 +61,7 @@ pub enum FileTime {
 }
 
 impl FileTime {
-    /// Those that may differ there.
+    /// The times that may differ there.
     pub fn all_in(location: &Location) -> &'static [Self] {
         match location {
             Location::Folder(_) | Location::Mixture(_) => &[Self::Changed, Self::Born, Self::Modified],

@@ -43,7 +43,7 @@ struct Held {
 /// Samples go by their ranges in the copy.
 #[derive(Default)]
 struct OfAFile {
-    /// Those that this job has dropped itself.
+    /// The samples that this job has dropped itself.
     dropped: FxHashSet<Range<u64>>,
     /// In the file with no name.
     offsets: FxHashMap<Range<u64>, u64>,

@@ -314,7 +314,7 @@ fn is_mirror(path: &Path) -> bool {
         && stem.iter().all(u8::is_ascii_hexdigit)
 }
 
-/// Of the file system that holds `file`.
+/// The free bytes of the file system that holds `file`.
 pub(super) fn free_bytes(file: &fs::File) -> Option<u64> {
     // The call goes through the C library, where the tests' disk can answer in its place.
     // SAFETY: the descriptor is open, and `statvfs` is plain numbers, for which zeros are valid.

@@ -103,9 +103,9 @@ struct Writer<'a> {
     current: Vec<u8>,
     /// Samples that have ended, and are not yet compressed.
     batch: Vec<(SampleName, Vec<u8>)>,
-    /// Of the samples' hashes.
+    /// The hasher of the samples' hashes.
     hasher: blake3::Hasher,
-    /// Of the copy so far.
+    /// The bytes of the copy so far.
     bytes: u64,
     unpacked_bytes: u64,
     /// What `unpacked_bytes` was when the batch began.

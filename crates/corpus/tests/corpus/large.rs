@@ -11,7 +11,7 @@ use reshuffle_corpus::{Format, IndexOptions, Manifest, Selection, TokenWindow};
 use crate::support::*;
 
 const SHARDS: u64 = 16;
-/// Of 5,000 samples, which are more than one part of the checkpoint.
+/// The bytes of a shard of 5,000 samples, which are more than one part of the checkpoint.
 const SHARD_BYTES: usize = 20_000;
 
 fn with_shards(test: impl FnOnce(Fixture, IndexOptions, Manifest)) {

@@ -24,7 +24,7 @@ const MOST_SAMPLES: u64 = 100_000;
 const MOST_SAMPLES_OF_ALL_LEGS: u64 = 1_000_000;
 const LEAST_SAMPLES_A_LEG: u64 = 4000;
 const LEAST_SAMPLES_A_WORKER: u64 = 200;
-/// Of a slice.
+/// The share of a slice from which a sample is heavy.
 const HEAVY_SAMPLE: f64 = 0.25;
 
 pub(super) fn is_possible(job: &Job) -> bool {

@@ -12,7 +12,7 @@ use crate::{disk::keeps_older_copies, job::Job};
 /// Earlier rounds are taken as one, which bounds the time for a source that is hardly read.
 const MOST_ROUNDS_BEFORE: u64 = 256;
 
-/// Of one source in one epoch.
+/// The supply of one source in one epoch.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Supply {
     pub by_senders: f64,

@@ -7,7 +7,7 @@ use crate::{figures::DiskTooSmall, job::Job, network::Transport};
 pub(super) struct Room {
     /// The share that fits of what the layout keeps between two uses.
     kept: f64,
-    /// Of the readers, on one worker.
+    /// The greatest share of the readers, on one worker.
     greatest_share: f64,
     budget_bytes: f64,
     /// `None` between peers, who keep what they have read.

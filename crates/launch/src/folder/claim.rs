@@ -112,7 +112,7 @@ impl Claim {
     }
 }
 
-/// It keeps its old name until a launch begins, so that one which is refused leaves the way back open.
+/// The lock keeps its old name until a launch begins, so that one which is refused leaves the way back open.
 pub fn lock_in(path: &Path) -> PathBuf {
     Some(path.join(OLD_LOCK)).filter(|old| old.exists()).unwrap_or_else(|| path.join(LOCK))
 }

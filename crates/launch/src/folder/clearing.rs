@@ -26,8 +26,8 @@ pub enum Clearing {
     Keep,
     /// The user has given its job up.
     Delete,
-    /// It is of this very job, which the machine ran by itself while it was away from the launch. The launch's master
-    /// must [have its changes](MachineFolder::check_changes_are_in).
+    /// The folder is of this very job, which the machine ran by itself while it was away from the launch. The
+    /// launch's master must [have its changes](MachineFolder::check_changes_are_in).
     DeleteTrial,
     /// Nobody has given its job up, but the launch goes on with one that more machines hold.
     SetAside,

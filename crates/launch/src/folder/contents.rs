@@ -39,14 +39,14 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Of a folder that this process has claimed.
+    /// The contents of a folder that this process has claimed.
     pub fn read(path: &Path) -> Self {
         // Another `run` may be reading the disk, as it chooses a folder.
         let is_busy = |error: &OpenError| matches!(error, OpenError::InUse(_));
         Self::of(path, host::retry_while_busy(|| open_workers_disk(path), is_busy).ok().flatten())
     }
 
-    /// Of any folder. If its worker runs, that one's record is left out.
+    /// The contents of any folder. If its worker runs, that one's record is left out.
     pub fn peek(path: &Path) -> Self {
         Self::of(path, open_workers_disk(path).ok().flatten())
     }

@@ -11,7 +11,7 @@ pub const LAST_LAUNCH: &str = "launch.json";
 pub const NEXT_LAST_LAUNCH: &str = "launch.json.next";
 /// The checksum follows this, and is of all after its comma. Notes of earlier versions begin otherwise.
 const CHECKED: &str = r#"{"checksum":""#;
-/// It is padded with at least so many blanks, into which the next can grow.
+/// A note is padded with at least so many blanks, into which the next can grow.
 const HEADROOM_BYTES: usize = 2048;
 
 pub fn read_last_launch(path: &Path) -> Option<LastLaunch> {

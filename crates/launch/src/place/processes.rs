@@ -11,7 +11,7 @@ use super::{
     hints::{Hints, Told, variable},
 };
 
-/// Of Open MPI, of MVAPICH, and of MPICH and Intel MPI.
+/// The size variables of Open MPI, of MVAPICH, and of MPICH and Intel MPI.
 const MPI_SIZES: [&str; 3] = ["OMPI_COMM_WORLD_SIZE", "MV2_COMM_WORLD_SIZE", "PMI_SIZE"];
 const MPI_RANKS: [&str; 3] = ["OMPI_COMM_WORLD_RANK", "MV2_COMM_WORLD_RANK", "PMI_RANK"];
 const MPI_LOCAL_SIZES: [&str; 3] =

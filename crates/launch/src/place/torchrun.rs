@@ -11,7 +11,7 @@ use super::{
     options::{Options, Syntax},
 };
 
-/// Of the static rendezvous, and of c10d.
+/// The default ports of the static rendezvous, and of c10d.
 pub const DEFAULT_PORTS: [u16; 2] = [29_500, 29_400];
 const DEFAULT_LAST_CALL_S: u64 = 30;
 const DEFAULT_READ_TIMEOUT_S: u64 = 60;

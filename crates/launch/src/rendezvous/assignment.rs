@@ -115,7 +115,7 @@ fn lack_of(kind: NodeKind) -> String {
 #[derive(Clone, Copy)]
 struct Remembered<'a> {
     launch: LaunchId,
-    /// Those that a checkpoint is most likely of.
+    /// The members that a checkpoint is most likely of.
     latest: &'a Membership,
     first: &'a Membership,
 }

@@ -54,7 +54,7 @@ pub fn add_none_on_a_resume(machines: &[&Arrival], able: &mut Vec<usize>) {
 pub struct AutomaticSenders {
     /// The first sender's machine has answered the call for a survey.
     is_surveyed: bool,
-    /// Its first answer, which stands, so that no share moves.
+    /// The survey's first answer, which stands, so that no share moves.
     survey: Option<Box<Survey>>,
     /// The incarnations of the machines that are to run none.
     withdrawn: BTreeSet<u64>,

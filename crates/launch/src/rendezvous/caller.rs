@@ -31,15 +31,15 @@ pub struct Caller {
     pub stage: Stage,
     /// When it last reported another stage, or more progress.
     pub stage_since: Time,
-    /// It has at some time reported [`Stage::LacksManifest`].
+    /// The caller has at some time reported [`Stage::LacksManifest`].
     pub lacks_manifest: bool,
     /// As in [`ToHead::AsksToLeave`].
     pub asks_to_leave: bool,
     /// As in [`ToHead::Pace`].
     pub pace: StorePace,
-    /// It has the manifests of its last job, and has found that the line gives that up.
+    /// The caller has the manifests of its last job, and has found that the line gives that up.
     pub gave_up: Option<Job>,
-    /// Of its arrival, and of its last report.
+    /// The sizes of its arrival, and of its last report.
     pub bytes: [usize; 2],
     pub arrived_at: Time,
     pub heard_at: Time,

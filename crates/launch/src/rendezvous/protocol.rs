@@ -112,7 +112,7 @@ pub struct Preparation {
     /// How many have come, and a number that stands for which. The job follows from what they remember.
     pub machines: usize,
     pub round: u64,
-    /// Of all those machines, for the one that has the first master.
+    /// The disks of all those machines, for the one that has the first master.
     pub disks: Vec<DiskLimit>,
     /// Likewise: the launches that they answer for.
     pub known_launches: BTreeSet<LaunchId>,
@@ -148,7 +148,7 @@ pub struct Arrival {
     pub rank: Option<u32>,
     pub settings: Settings,
     pub marks: JobMarks,
-    /// Its own address on the way to the head, and the head's as it has looked that up.
+    /// The machine's own address on the way to the head, and the head's as it has looked that up.
     pub address: IpAddr,
     pub head_address: IpAddr,
     /// Those two addresses in IPv6, if the head's name has one to which this machine has a route.
@@ -158,9 +158,9 @@ pub struct Arrival {
     pub last: Option<LastLaunch>,
     /// Its folder's copy of that job's record.
     pub record: Option<JobRecord>,
-    /// Its folder has the manifests of that job.
+    /// The machine's folder has the manifests of that job.
     pub has_manifest: bool,
-    /// It is not ready until that launch is out of the way.
+    /// The machine is not ready until that launch is out of the way.
     pub answers_for_last: bool,
     /// `--new-job`
     pub wants_a_new_job: bool,
@@ -172,13 +172,13 @@ pub struct Arrival {
     pub rivals: Vec<Rival>,
     /// Where it answers other senders, if it may become one of several.
     pub share_port: Option<u16>,
-    /// It has just read from the corpus's store, and so may run an automatic sender.
+    /// The machine has just read from the corpus's store, and so may run an automatic sender.
     #[serde(default)]
     pub reads_the_store: bool,
-    /// Its room for a share, under `--senders auto`.
+    /// The machine's room for a share, under `--senders auto`.
     #[serde(default)]
     pub room: Room,
-    /// It understands [`FromHead::Spare`].
+    /// The machine understands [`FromHead::Spare`].
     #[serde(default)]
     pub may_be_a_spare: bool,
 }
@@ -213,7 +213,7 @@ pub struct Recorded {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Predecessor {
     pub launch: LaunchId,
-    /// Its members, and those that have joined it. Its machines remember the first ones.
+    /// The earlier launch's members, and those that have joined it. Its machines remember the first ones.
     pub workers: Vec<String>,
     pub most_machines: u32,
 }
@@ -321,21 +321,21 @@ impl Roles {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
     Waiting,
-    /// It has been told that it is a spare.
+    /// The machine has been told that it is a spare.
     Spare,
-    /// Its last launch is out of the way.
+    /// The machine's last launch is out of the way.
     Ready,
-    /// It cannot read the corpus as the job does. Only machines that have kept the manifests are to.
+    /// The machine cannot read the corpus as the job does. Only machines that have kept the manifests are to.
     LacksManifest,
-    /// It has come so far. Only for a head that [takes this](Preparation::takes_progress).
+    /// The machine's indexing has come so far. Only for a head that [takes this](Preparation::takes_progress).
     Indexing(Indexing),
-    /// It has sized the senders' shares, or has failed to.
+    /// The machine has sized the senders' shares, or has failed to.
     Surveyed(Option<Box<Survey>>),
-    /// It cannot do an automatic sender's part, and is to be given no such sender.
+    /// The machine cannot do an automatic sender's part, and is to be given no such sender.
     Withdrawn,
-    /// Its indexing waits out what looks like an outage.
+    /// The machine's indexing waits out what looks like an outage.
     WaitsForTheStore(StoreRequest),
-    /// It is ready, has indexed the corpus, and has a port if it is to run a master.
+    /// The machine is ready, has indexed the corpus, and has a port if it is to run a master.
     Prepared {
         job: Job,
         master_port: Option<u16>,
@@ -343,30 +343,31 @@ pub enum Stage {
         recorded: Option<Recorded>,
         predecessor: Option<Predecessor>,
         recipe: Option<Recipe>,
-        /// Those of the machines' jobs that the line gives up.
+        /// The subset of the machines' jobs that the line gives up.
         given_up: Vec<Job>,
         /// The true sizes, from the first sender's machine under `--senders auto`.
         #[serde(default)]
         survey: Option<Box<Survey>>,
     },
-    /// Its nodes run. A machine that came late may have been unable to start a master or sender that it was given.
+    /// The machine's nodes run. A machine that came late may have been unable to start a master or sender that it
+    /// was given.
     Started {
         has_master: bool,
         has_sender: bool,
     },
-    /// Its command has started.
+    /// The machine's command has started.
     Running,
-    /// Its command has been told to stop, and may be saving a checkpoint.
+    /// The machine's command has been told to stop, and may be saving a checkpoint.
     Stopping,
     /// The command has obeyed.
     Stopped,
-    /// Its command has ended with code 0.
+    /// The machine's command has ended with code 0.
     Succeeded,
-    /// Its command has ended otherwise.
+    /// The machine's command has ended otherwise.
     Failed,
-    /// It was stopped by a signal, or has failed to rejoin, and takes its nodes with it.
+    /// The machine was stopped by a signal, or has failed to rejoin, and takes its nodes with it.
     Left,
-    /// It cannot do its part, for this reason, and takes its nodes with it.
+    /// The machine cannot do its part, for this reason, and takes its nodes with it.
     Broken(String),
 }
 
@@ -416,10 +417,10 @@ pub struct Start {
     pub is_head: bool,
     /// Present if it has come after the start. Any master among its roles is that of the machine whose place it takes.
     pub joining: Option<JoiningId>,
-    /// It takes the place of a machine that is only silent, and whose worker may still run.
+    /// The machine takes the place of a machine that is only silent, and whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,
-    /// It has been a member in this elastic launch, so it stays out if an operator has removed it.
+    /// The machine has been a member in this elastic launch, so it stays out if an operator has removed it.
     #[serde(default)]
     pub returns: bool,
     /// The launch is elastic, and its head understands [`ToHead::AsksToLeave`].
@@ -451,7 +452,7 @@ pub struct Joining {
 /// What has become of the machines since the start, by their workers' names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roll {
-    /// Those that came later and have yet to begin, as they do once they are members.
+    /// The machines that came later and have yet to begin, as they do once they are members.
     pub joined: Vec<Joining>,
     /// Their commands have ended, and the launcher puts no others in their place.
     pub ended: Vec<String>,
@@ -459,7 +460,7 @@ pub struct Roll {
     pub silent: Vec<String>,
     /// Their commands have been told to stop, and may be saving.
     pub stopping: Vec<String>,
-    /// They have asked to leave, have left, and have no successor.
+    /// These machines have asked to leave, have left, and have no successor.
     #[serde(default)]
     pub left_broken: Vec<String>,
     /// The masters whose machines' places were taken by machines that do not run them, by their numbers.

@@ -71,11 +71,11 @@ pub struct Participant {
     incarnation: u64,
     host: String,
     rank: Option<u32>,
-    /// It does not know the head as loopback, so the head's address is no guess.
+    /// The machine does not know the head as loopback, so the head's address is no guess.
     knows_the_head: bool,
     start: Start,
     has_nodes: bool,
-    /// Its command has started, so the launch has taken effect.
+    /// The machine's command has started, so the launch has taken effect.
     has_begun: bool,
     /// [`Stage::Stopping`] and [`Stage::Stopped`] count as [`Stage::Running`], and are kept in `stop`.
     stage: Stage,
@@ -113,7 +113,7 @@ impl Participant {
         self.has_begun || *returns || joining.is_none() || recorded == *joining
     }
 
-    /// Its `reshuffle run` has ended, and so have its nodes. Silence does not show that.
+    /// The machine's `reshuffle run` has ended, and so have its nodes. Silence does not show that.
     fn is_gone(&self, now: Time) -> bool {
         matches!(self.stage, Stage::Left | Stage::Broken(_)) || now >= self.linked_at + GONE_WITHOUT_LINK_FOR
     }
@@ -128,9 +128,9 @@ impl Participant {
 enum Absence {
     /// A master hears it, so it keeps its place.
     FromTheHeadAlone,
-    /// It may be back in a moment.
+    /// The machine may be back in a moment.
     Short,
-    /// Its place is free.
+    /// The machine's place is free.
     Lasting,
 }
 
@@ -159,7 +159,7 @@ impl Running {
         self.outsiders = workers;
     }
 
-    /// Those whose fate is the launch's. Whatever befalls one that was evicted or removed, the others go on.
+    /// The machines whose fate is the launch's. Whatever befalls one that was evicted or removed, the others go on.
     fn members(&self) -> impl Iterator<Item = &Participant> {
         self.machines.values().filter(|machine| !self.outsiders.all.contains(&machine.start.worker))
     }

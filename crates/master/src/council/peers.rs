@@ -16,13 +16,13 @@ const ANSWER_HOLDS_FOR: Duration = ms(2500);
 /// What a listed address has turned out to be.
 #[derive(Clone, Copy, PartialEq)]
 pub enum PeerKind {
-    /// Its ledger takes part in our ballots.
+    /// The peer's ledger takes part in our ballots.
     Ledger,
     /// Under etcd: it does not lead. Its copy of the record may be fetched, and takes no part in ballots.
     Standby,
-    /// It has a warm quorum, and so promises nothing.
+    /// The peer has a warm quorum, and so promises nothing.
     Leader,
-    /// It belongs to another job or run.
+    /// The peer belongs to another job or run.
     Foreign,
     /// Another address of this master, or of a peer.
     Alias,

@@ -19,7 +19,7 @@ type Rank = (BallotNumber, bool);
 
 #[derive(Default)]
 pub struct Records {
-    /// Of one run, the latest last.
+    /// The records of one run, the latest last.
     recent: VecDeque<(JobRecord, RecordLabel)>,
     /// The latest, unless that is this master's own proposal: then the last before it that was not.
     current: Option<(JobRecord, RecordLabel)>,

@@ -31,9 +31,9 @@ pub struct Remote {
     pub was_fetched: bool,
     /// The master has taken in all that it knows.
     pub is_examined: bool,
-    /// It is examined, and has been heard lately.
+    /// The holder is examined, and has been heard lately.
     pub is_present: bool,
-    /// It is examined, and has not been silent for [`GONE_AFTER`].
+    /// The holder is examined, and has not been silent for [`GONE_AFTER`].
     pub is_in_reach: bool,
     /// When it was last asked for a promise.
     pub asked_at: Time,

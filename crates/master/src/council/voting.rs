@@ -25,7 +25,7 @@ use crate::wording::clipped;
 const AWAIT_PROMISES_FOR: Duration = ms(1000);
 /// How long a holder that is heard may take to save a proposal.
 const SAVE_WITHIN: Duration = ms(60_000);
-/// The same, if those that have saved it are a quorum.
+/// How long a holder may take to save a proposal, if those that have saved it are a quorum.
 const AWAIT_A_SLOW_DISK_FOR: Duration = ms(4000);
 /// While an operator waits. To begin again at every short stall would never end if workers stall in turn.
 const SIT_OUT_A_STALL_FOR: Duration = ms(CONFIRM_WITHIN.as_millis() as u64 / 2);

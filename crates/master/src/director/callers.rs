@@ -45,10 +45,10 @@ pub struct Applicant {
 
 /// One for every member, and for every other worker that is connected.
 pub struct WorkerSlot {
-    /// Its place in the roster, if it is a member.
+    /// The worker's place in the roster, if it is a member.
     pub index: Option<WorkerIx>,
     pub link: Option<LinkId>,
-    /// Of the process last seen under this name.
+    /// The incarnation of the process last seen under this name.
     pub incarnation: Option<Incarnation>,
     pub folder_secret: Option<u64>,
     /// The secret of the folder before, and until when that may take the name back. Nothing is released until then.
@@ -75,7 +75,7 @@ pub struct WorkerSlot {
     pub was_turned_away: bool,
     /// As of its last hello.
     pub course: Option<Course>,
-    /// It has the samples that an earlier job left.
+    /// The worker has the samples that an earlier job left.
     pub is_heir: bool,
     /// These last no longer than the link. So nothing is ever coded against a disk but on the word
     /// of the process that has it open, which has hashed what it reports.
@@ -84,7 +84,7 @@ pub struct WorkerSlot {
     /// The last that its trainers asked to resume from.
     pub checkpoint: Option<Checkpoint>,
     pub told: Told,
-    /// It has been heard since all members asked for the coming release.
+    /// The worker has been heard since all members asked for the coming release.
     pub has_confirmed: bool,
     pub asked_at: Time,
 }
@@ -124,7 +124,7 @@ pub struct Told {
 #[derive(Clone, Copy, PartialEq)]
 pub struct DirectiveKey {
     pub record: Option<BallotNumber>,
-    /// Of its release.
+    /// The serial of its release.
     pub serial: u64,
     pub goal: Option<GoalId>,
 }

@@ -35,7 +35,7 @@ pub struct Delivery {
     /// Absent if the goal is the last leg of its epoch.
     pub next_leg: Option<Leg>,
     pub roster_version: u64,
-    /// Of the release that it is for.
+    /// The serial of the release that it is for.
     pub serial: u64,
     pub segments: SegmentScheduler,
     /// How many times the stream has been sent before.

@@ -11,7 +11,7 @@ use super::{Director, callers::WorkerSlot, status::STRAGGLING_AFTER};
 /// The time that each member alone has added to the wait for one release.
 #[derive(Default)]
 pub struct Holdups {
-    /// Of the release before that one.
+    /// The serial of the release before that one.
     after_serial: u64,
     by_member: BTreeMap<String, Duration>,
 }

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::council::Council;
 
-/// Of all senders together. The slowest port that is promised to work takes twice as much.
+/// The rate in a lull of all senders together. The slowest port that is promised to work takes twice as much.
 const LULL_BITS_PER_SECOND: u64 = 50_000;
 
 impl Director {

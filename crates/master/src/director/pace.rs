@@ -23,7 +23,7 @@ pub fn recent_pace(epochs: &[EpochFigures], bits_per_second: Option<u64>) -> Pac
 mod tests {
     use super::*;
 
-    /// Of epochs with so many seconds of training and of link time, and a second's wait.
+    /// The pace of epochs with so many seconds of training and of link time, and a second's wait.
     fn pace_of(seconds: &[(f64, u64)], bits_per_second: Option<u64>) -> Pace {
         let figures = |(serial, &(training_s, link_s)): (u64, &(f64, u64))| EpochFigures {
             serial,

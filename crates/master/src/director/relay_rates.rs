@@ -21,7 +21,7 @@ const UNFED_FOR_WEIGHINGS: u32 = 3;
 #[derive(Default)]
 pub struct RelayRates {
     relays: BTreeMap<LinkId, Weight>,
-    /// Those that have left, but whose shares are not yet free.
+    /// The relays that have left, but whose shares are not yet free.
     held_until: BTreeMap<LinkId, Time>,
     weigh_at: Time,
 }

@@ -39,7 +39,7 @@ pub struct Job {
     pub sender: Option<SenderReport>,
     sender_link: Option<Port>,
     pub are_masters_cut_off: bool,
-    /// It keeps its links, and takes no turns.
+    /// A paused master keeps its links, and takes no turns.
     pub paused_master: Option<usize>,
     /// To the last request.
     pub answer: Option<Order>,
@@ -183,7 +183,7 @@ impl Job {
         status_of(&self.masters[&master].0, self.now)
     }
 
-    /// It takes a second.
+    /// Asking takes a second.
     pub fn standing(&mut self, master: usize) -> Standing {
         self.run_for(1);
         self.request(master, ToMaster::AskStanding);

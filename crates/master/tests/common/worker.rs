@@ -26,11 +26,11 @@ pub struct Worker {
     /// What it reports of its disk.
     pub disk: WorkerReport,
     pub is_paused: bool,
-    /// It pauses as the next proposal reaches it.
+    /// The worker pauses as the next proposal reaches it.
     pub pauses_at_a_proposal: bool,
-    /// It reports, but no save of a proposal ends.
+    /// The worker reports, but no save of a proposal ends.
     pub has_hung_disk: bool,
-    /// It reports, but no save succeeds, so it neither promises nor accepts.
+    /// The worker reports, but no save succeeds, so it neither promises nor accepts.
     pub has_failing_disk: bool,
     pub asking: Option<Epoch>,
     /// From the last directive.

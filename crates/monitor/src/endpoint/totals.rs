@@ -33,7 +33,7 @@ impl Totals {
 #[derive(Default)]
 pub struct JobTotals {
     since_unix_s: f64,
-    /// Of the releases up to `settled_serial`.
+    /// The totals of the releases up to `settled_serial`.
     settled: Totals,
     settled_serial: u64,
     link_bytes: u64,

@@ -22,7 +22,7 @@ pub struct Steady {
     pub mean_peer_bytes: u64,
     pub mean_link_bytes: u64,
     pub median_link_bytes: u64,
-    /// Of all link bytes.
+    /// The share of all link bytes.
     pub repair_fraction: f64,
     pub median_period_s: f64,
     pub worst_period_s: f64,

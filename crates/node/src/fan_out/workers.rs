@@ -41,7 +41,7 @@ const FULL_PER_LONG: u64 = 8;
 const BATCHES_UNDER_WAY: u64 = 3;
 const MAX_ALL_QUEUES_BYTES: u64 = 1 << 30;
 
-/// Those of one block's receivers.
+/// The links of one block's receivers.
 pub type Links = SmallVec<[LinkId; 8]>;
 
 pub struct Workers {

@@ -50,7 +50,7 @@ pub struct MasterLink {
     name: Option<JobName>,
     /// A node serves one job for all its life.
     job: Option<JobId>,
-    /// Of a worker's record, with the launch in which that was made.
+    /// The run of a worker's record, with the launch in which that was made.
     run: Option<(RunId, LaunchId)>,
     /// What was last found in place of the job's master, since that one was last heard.
     wrong_job: Option<String>,

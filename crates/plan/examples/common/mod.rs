@@ -17,7 +17,7 @@ pub fn spec(scheme: SchemeKind, samples: u32, sigma: f64) -> JobSpec {
     JobSpec::of_sizes(scheme, 2.0, SizeProfile::of(samples.into(), size))
 }
 
-/// The same job with so many readers and rounds. It stays as it is with 0 readers.
+/// This job with so many readers and rounds. It stays as it is with 0 readers.
 #[allow(dead_code, reason = "not every example has readers")]
 pub fn with_readers(spec: JobSpec, readers: u32, rounds: u32) -> JobSpec {
     JobSpec { grid: (readers > 0).then(|| GridSpec { rounds, ..GridSpec::new(readers, spec.seed) }), ..spec }

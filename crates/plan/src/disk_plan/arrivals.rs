@@ -42,7 +42,7 @@ pub(super) struct Listed<'a> {
     pub segment: u32,
     pub wants: &'a [Row],
     pub uses: &'a [Row],
-    /// It has yet to bring something.
+    /// The list has yet to bring something.
     pub is_awaited: bool,
 }
 

@@ -7,7 +7,7 @@ use crate::JobSpec;
 /// What the operator allows one worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum DiskLimit {
-    /// Its slice plus the job's spare.
+    /// The worker's slice plus the job's spare.
     #[default]
     JobSpare,
     /// `--own-spare`: its slice plus so many slices.

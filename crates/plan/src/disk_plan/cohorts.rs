@@ -18,7 +18,7 @@ pub struct Departure {
     pub epochs: u16,
     /// 0 is before that epoch's stream, and the others are parts of the stream.
     pub part: u8,
-    /// Its [tile](Self::tile_at), if the slice is laid out in tiles. Otherwise 0.
+    /// The sample's [tile](Self::tile_at), if the slice is laid out in tiles. Otherwise 0.
     pub tile: u16,
 }
 
@@ -62,7 +62,7 @@ impl Departure {
         (1 + column * Self::BANDS + band) as u16
     }
 
-    /// The same for all bands of a column.
+    /// The departure that is the same for all bands of a column.
     pub fn of_its_column(self) -> Self {
         Self { tile: self.tile - self.band() as u16, ..self }
     }

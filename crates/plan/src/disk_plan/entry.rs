@@ -6,7 +6,7 @@ use super::{arrivals::ArrivalId, cohorts::Departure};
 pub struct Entry {
     /// Exact once seen; until then a lower bound.
     pub size: u64,
-    /// It takes up room, though perhaps only part of it has come.
+    /// The record takes up room, though perhaps only part of it has come.
     pub held: bool,
     /// The place that the coming layout has for it.
     pub place: Place,
@@ -27,7 +27,7 @@ pub struct Entry {
     /// They will do without it, for want of room.
     pub is_forgone: bool,
     pub arrival: Option<ArrivalId>,
-    /// Of the cohort that expects it, until it has come.
+    /// The departure of the cohort that expects it, until it has come.
     pub departure: Option<Departure>,
 }
 
@@ -37,7 +37,7 @@ pub enum Place {
     /// In the worker's part of the validation split. It is worth as much as a slice, and a [`Rank`] decides.
     Validation,
     Slice,
-    /// Of the last slice, and its next owner has yet to take it.
+    /// The sample is of the last slice, and its next owner has yet to take it.
     Owed,
     /// Side information for the step under way.
     Decoding,
@@ -45,9 +45,11 @@ pub enum Place {
     Lasting,
     /// Read here last, and another worker will come for it in a later leg. It stays until its room is wanted.
     Kept,
-    /// Of the last slice, and its next owner has it. It stays until its room is wanted, in case trainers go back.
+    /// The sample is of the last slice, and its next owner has it. It stays until its room is wanted, in case
+    /// trainers go back.
     HandedOver,
-    /// It stays until its room is wanted: a heavy sample in case it comes back, or an older copy for peers to refill from.
+    /// The sample stays until its room is wanted: a heavy sample in case it comes back, or an older copy for peers
+    /// to refill from.
     Keepsake,
     None,
 }
@@ -110,7 +112,7 @@ impl Entry {
         self.is_fetched() || (self.pinned && !self.held)
     }
 
-    /// It is idle, or spent.
+    /// The entry is idle, or spent.
     #[inline(always)]
     pub fn is_dispensable(&self) -> bool {
         self.held && self.worth() >= Place::Kept
@@ -127,7 +129,7 @@ impl Entry {
         self.held && (self.place == Place::Owed || (self.pinned && self.place >= Place::Kept))
     }
 
-    /// It takes room that it would give up for nothing.
+    /// The entry takes room that it would give up for nothing.
     #[inline(always)]
     pub fn is_idle(&self) -> bool {
         self.held && matches!(self.worth(), Place::Kept | Place::HandedOver | Place::Keepsake)

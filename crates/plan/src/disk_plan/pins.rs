@@ -18,7 +18,7 @@ const LEAST_KEPT_DIVISOR: u32 = 64;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Discard {
     First,
-    /// They went back, and will next read the samples that are kept. So this one must not push those out.
+    /// Trainers went back, and will next read the samples that are kept. So this one must not push those out.
     Again,
 }
 

@@ -142,7 +142,7 @@ impl DiskPlan {
         self.accounts.sorted(|entry| entry.held)
     }
 
-    /// The same with their sizes, for the next plan.
+    /// The held records with their sizes, for the next plan.
     pub fn into_held(self) -> Vec<(RecordId, u64)> {
         self.accounts.into_held()
     }

@@ -16,7 +16,7 @@ pub struct Row(u32);
 const WINDOW: usize = 4;
 
 pub struct RecordMap<T> {
-    /// Those that it was made with in ascending order, and then the latecomers.
+    /// The rows that it was made with in ascending order, and then the latecomers.
     rows: Vec<(RecordId, T)>,
     /// For each value of `sample >> shift`, where such samples start in `rows`; then where the last end.
     starts: Vec<u32>,
@@ -64,7 +64,7 @@ impl<T> RecordMap<T> {
         (0..self.rows.len() as u32).map(Row)
     }
 
-    /// Those that it was made with in ascending order, and then the others.
+    /// The rows that it was made with in ascending order, and then the others.
     pub fn iter(&self) -> impl Iterator<Item = (RecordId, &T)> {
         self.rows.iter().map(|(record, value)| (*record, value))
     }

@@ -51,7 +51,7 @@ impl DiskPlan {
         samples
     }
 
-    /// It goes by the numbers of samples, so that the answer does not change with the luck of an epoch.
+    /// The test goes by the numbers of samples, so that the answer does not change with the luck of an epoch.
     fn is_far_below_the_layout(&self) -> bool {
         let mean_bytes = self.sizes.bytes() as f64 / self.sizes.samples() as f64;
         let slice_bytes = mean_bytes * f64::from(self.totals().slice_samples);

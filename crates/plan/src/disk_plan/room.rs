@@ -17,7 +17,7 @@ pub(super) struct Losses {
 }
 
 impl Losses {
-    /// Of copies that were dropped or turned away for want of room.
+    /// The bytes of copies that were dropped or turned away for want of room.
     pub fn given_up_bytes(&self) -> u64 {
         self.given_up_bytes
     }

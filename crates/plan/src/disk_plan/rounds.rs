@@ -8,7 +8,7 @@ impl DiskPlan {
         self.has_rounds
     }
 
-    /// It falls as the stream, or the exchange, goes on.
+    /// The count falls as the stream, or the exchange, goes on.
     pub fn awaited_records(&self) -> u32 {
         self.totals().awaited
     }

@@ -40,7 +40,7 @@ pub struct Share {
     pub is_round_of_steps: bool,
     /// Whether the rest of the slice comes with [`Leg::REPEATS`](crate::Leg::REPEATS).
     pub precedes_repeats: bool,
-    /// Its samples of the validation split. No stream brings them, and they come on top of the spare.
+    /// The worker's samples of the validation split. No stream brings them, and they come on top of the spare.
     pub validation: Vec<SampleId>,
 }
 
@@ -80,13 +80,13 @@ impl Share {
         Self { stream, holdings: slice.map(|sample| Holding::of(sample, Some(0))).collect(), ..Self::NONE }
     }
 
-    /// The same, and what else is `held` stays for as long as there is room.
+    /// This share, and what else is `held` stays for as long as there is room.
     pub fn also_keeping(mut self, held: Vec<RecordId>) -> Self {
         self.holdings.extend(Self::keeping(held).holdings);
         Self { holdings: merge_holdings(self.holdings), ..self }
     }
 
-    /// The same, and all other samples too.
+    /// This share, and all other samples too.
     pub(crate) fn with_whole_corpus(self, samples: u64) -> Self {
         let mut all = Vec::from_iter((0..samples).map(|sample| Holding::of(SampleId(sample), None)));
         self.holdings.iter().for_each(|&holding| all[holding.record.greatest_sample().0 as usize] = holding);

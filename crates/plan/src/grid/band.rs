@@ -55,7 +55,7 @@ impl<'a> Band<'a> {
         self.first_row * self.lot.readers..(self.first_row + self.shape.rows()) * self.lot.readers
     }
 
-    /// Those whose time is 0 at the tick `start`. The first ticks end braids that have a negative one.
+    /// The braids whose time is 0 at the tick `start`. The first ticks end braids that have a negative one.
     pub fn braids(self, start: i64) -> Braids<'a> {
         Braids { band: self, start }
     }

@@ -12,19 +12,19 @@ use crate::{Epoch, JobSpec, SampleId, SizeProfile};
 /// How a sender comes by a source that was added.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Addition {
-    /// Of its manifest.
+    /// The digest of its manifest.
     pub digest: [u8; 32],
     pub samples: u64,
     /// `--corpus`, and the flags that select its samples.
     pub flags: Vec<String>,
-    /// It has only the files that these earlier sources lack.
+    /// The addition has only the files that these earlier sources lack.
     pub extends: Vec<usize>,
 }
 
 /// Samples that have become holes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Removal {
-    /// Of the last release that was made with them. No later one is, whatever its epoch.
+    /// The serial of the last release that was made with them. No later one is, whatever its epoch.
     pub after_serial: u64,
     /// The epoch after that release's.
     pub from_epoch: Epoch,

@@ -114,7 +114,7 @@ pub(super) fn share_disk(sources: &[(u64, Weight)], rounds: u32, spare: f64) -> 
 pub(super) struct Rows<'a> {
     pub count: u32,
     pub readers: u32,
-    /// Of a range of places, if they are in the order of size.
+    /// The bytes of a range of places, if they are in the order of size.
     pub bytes: &'a dyn Fn(Range<u64>) -> u64,
 }
 

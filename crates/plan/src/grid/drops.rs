@@ -21,7 +21,7 @@ pub struct DroppedCells {
 }
 
 impl DroppedCells {
-    /// Of a slice that was planned with these settings.
+    /// The dropped cells of a slice that was planned with these settings.
     pub fn of(spec: &JobSpec, epoch: Epoch, table: &StepTable) -> Self {
         let removals = spec.removals();
         if removals.is_empty() {
@@ -52,7 +52,7 @@ impl DroppedCells {
         cells
     }
 
-    /// Those that held any of these samples.
+    /// The cells that held any of these samples.
     pub fn of_samples(&self, set: &SampleSet) -> Vec<u64> {
         let cells = self.released.iter().chain(&self.later).flatten();
         cells.zip(&self.samples).filter(|&(_, &sample)| set.has(sample)).map(|(&cell, _)| cell).collect()
@@ -67,7 +67,7 @@ impl DroppedCells {
     }
 }
 
-/// Those of the cells that the removals have emptied, each with the sample that it has in the `whole` grid.
+/// The subset of the cells that the removals have emptied, each with the sample that it has in the `whole` grid.
 fn dropped_among(
     whole: &Grid,
     epoch: Epoch,

@@ -21,7 +21,7 @@ const STEPS_A_THREAD: u64 = 1 << 15;
 pub(super) type Turn = u32;
 
 pub(super) struct Interleaving {
-    /// Of each source.
+    /// The turns of each source.
     turns: Vec<Range<Turn>>,
     readers: u32,
     key: RandomKey,

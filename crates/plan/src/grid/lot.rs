@@ -26,7 +26,7 @@ struct Run {
     first_band: u32,
 }
 
-/// Its first places, in the order of size, are *holes*, which fill it up to whole rows.
+/// A lot's first places, in the order of size, are *holes*, which fill it up to whole rows.
 pub struct Lot {
     pub(super) key: RandomKey,
     pub(super) readers: u32,
@@ -44,7 +44,7 @@ pub struct Lot {
 /// What a lot holds, and when it is read.
 #[derive(Clone, Debug)]
 pub struct Content {
-    /// Its place among the job's sources.
+    /// The source's place among the job's sources.
     pub source: usize,
     pub ids: Range<u64>,
     pub weight: Weight,
@@ -186,7 +186,7 @@ impl Lot {
         ranks.map(move |rank| Place(scatter.as_ref().map_or(rank, |scatter| scatter.inverse(rank))))
     }
 
-    /// Of those of these samples, in rising order, that are the lot's.
+    /// The places of those of these samples, in rising order, that are the lot's.
     pub(super) fn places_of(&self, tick: Tick, samples: &[SampleId]) -> impl Iterator<Item = Place> {
         let [first, end] =
             [self.content.ids.start, self.content.ids.end].map(|id| samples.partition_point(|it| it.0 < id));

@@ -78,7 +78,7 @@ impl<'a> Order<'a> {
         Self { interleaving, readers: grid.readers, decks, steps_by_round, has_rounds_of_steps }
     }
 
-    /// The same for every reader.
+    /// The number of steps, which is the same for every reader.
     pub fn steps(&self) -> Step {
         self.interleaving.steps()
     }

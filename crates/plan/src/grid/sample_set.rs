@@ -7,7 +7,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{SAMPLE_ID_LIMIT, SampleId};
 
-/// Its ids in rising order. They are sent as the Rice code of their gaps: about log2(range / count) + 1.5 bits each.
+/// A set of sample ids in rising order. They are sent as the Rice code of their gaps: about log2(range / count) +
+/// 1.5 bits each.
 #[derive(Clone, Default)]
 pub struct SampleSet {
     ids: Arc<[SampleId]>,

@@ -19,7 +19,7 @@ use crate::{Epoch, Membership};
 /// Shares are kept in millionths.
 const SHARE_DECIMALS: usize = 6;
 const MAX_SHARE_DIGITS: usize = 15;
-/// Of all mixes as text. They are part of the job's record.
+/// The most bytes of all mixes as text. They are part of the job's record.
 const MAX_TEXT_BYTES: usize = 32 << 10;
 const MAX_FIRST_EPOCH: Epoch = 1 << 48;
 
@@ -93,7 +93,7 @@ impl Mix {
         self.first_epoch
     }
 
-    /// Those with a share of 0 too.
+    /// The mix's sources, those with a share of 0 too.
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.shares.iter().map(|(name, _)| name.as_str())
     }
@@ -229,7 +229,7 @@ impl Schedule {
         Ok(Self { steps: steps as Step, mixes: all.into() })
     }
 
-    /// Of every epoch.
+    /// The steps of every epoch.
     pub fn steps(&self) -> Step {
         self.steps
     }
@@ -239,7 +239,7 @@ impl Schedule {
         &self.mixes
     }
 
-    /// Those that have held by this epoch.
+    /// The mixes that have held by this epoch.
     pub fn mixes_up_to(&self, epoch: Epoch) -> &[(Mix, Rows)] {
         &self.mixes[..self.mixes.partition_point(|(mix, _)| mix.first_epoch <= epoch)]
     }

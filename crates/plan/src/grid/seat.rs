@@ -24,7 +24,7 @@ pub struct Seat {
 pub(super) struct Storage {
     /// Records beside the slice, summed over the ticks.
     pub records: u32,
-    /// Those of them that are XORs.
+    /// The number of them that are XORs.
     pub xors: u32,
     pub writes: u32,
     /// Samples of the slice that stay on the disk once they are read.

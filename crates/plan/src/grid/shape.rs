@@ -62,7 +62,7 @@ pub struct DiskUse {
     pub full: u32,
     /// Once they are read.
     pub idle: u32,
-    /// Those that are XORs.
+    /// The records that are XORs.
     pub xors: u32,
     /// In each tick.
     pub writes: u32,
@@ -120,7 +120,7 @@ impl Shape {
         Some(DiskUse { idle: disk.full - self.rows() + retained.count_ones(), ..disk })
     }
 
-    /// Its place in [`all`](Self::all).
+    /// The shape's place in [`all`](Self::all).
     pub fn index(&self) -> usize {
         self.index
     }
@@ -181,7 +181,7 @@ impl Shape {
     }
 }
 
-/// Of a mask with one bit.
+/// The role of a mask with one bit.
 pub fn role_of(mask: Mask) -> Role {
     mask.trailing_zeros() as Role
 }

@@ -12,7 +12,7 @@ pub(super) const MAX_LOT_SAMPLES: u64 = 1 << 26;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GridSpec {
-    /// Of the shapes and of all arithmetic that decides slices.
+    /// The version of the shapes and of all arithmetic that decides slices.
     pub version: u32,
     pub readers: u32,
     /// Each epoch is delivered in so many parts.

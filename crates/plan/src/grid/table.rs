@@ -20,13 +20,13 @@ pub struct StepTable {
     pub job_readers: u32,
     /// The worker's, in rising order.
     pub readers: Vec<Reader>,
-    /// Those that the slice covers. They end with the epoch.
+    /// The steps that the slice covers. They end with the epoch.
     pub steps: Range<Step>,
     /// In rising order, as `step * readers.len() + column`. Those before `steps` are listed too.
     pub holes: Vec<u64>,
     /// The most that any reader of the job has in the epoch.
     pub most_holes: u32,
-    /// Of all readers together.
+    /// The holes of all readers together.
     pub all_holes: u64,
     /// The steps and the `most_holes` that the next epoch will have, unless the corpus changes.
     pub next_epoch: (Step, u32),
@@ -45,7 +45,7 @@ impl StepTable {
             - self.samples_before(self.steps.start)
     }
 
-    /// The same, counted from the epoch's start.
+    /// The samples before a step, counted from the epoch's start.
     fn samples_before(&self, step: Step) -> usize {
         let cells = u64::from(step) * self.readers.len() as u64;
         cells as usize - self.holes.partition_point(|&hole| hole < cells)

@@ -28,7 +28,7 @@ struct LotClocks {
     bands: u32,
     first_in_play: u32,
     in_play: Vec<Option<Clock>>,
-    /// Of the other bands that come before those, and after.
+    /// The clocks of the other bands that come before those, and after.
     resting: [Option<Clock>; 2],
 }
 

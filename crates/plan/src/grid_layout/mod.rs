@@ -78,7 +78,7 @@ impl LegPlan {
         })
     }
 
-    /// They are shuffled, so that any run of segments has some of each source.
+    /// The rows are shuffled, so that any run of segments has some of each source.
     fn few_due_rows(grid: &Grid, clocks: &Clocks, epoch: Epoch) -> Option<Vec<(BandIx, Tick, u32)>> {
         grid.lots()[0].content().pace.as_ref()?;
         let of_band = |band| {

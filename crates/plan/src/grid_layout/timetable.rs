@@ -39,7 +39,7 @@ pub(super) enum Blocks {
 }
 
 impl Blocks {
-    /// Those that bring a band to its tick, in order.
+    /// The blocks that bring a band to its tick, in order.
     fn of(band: Band, clock: &Clock) -> Vec<Self> {
         if clock.tick == 0 {
             return vec![Self::Fill];

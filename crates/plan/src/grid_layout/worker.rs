@@ -21,7 +21,7 @@ pub(super) struct ShareBuilder<'a> {
     readers: &'a [Reader],
     held: &'a [RecordId],
     turns: FxHashMap<Situation, Turn>,
-    /// Of the braids that are in hand, one for each reader.
+    /// The casts of the braids that are in hand, one for each reader.
     casts: Vec<Cast>,
     share: Share,
 }

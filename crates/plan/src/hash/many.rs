@@ -21,7 +21,7 @@ const MOST_BYTES_SIDE_BY_SIDE: usize = 8 << 10;
 struct Chunk<'a> {
     bytes: &'a [u8],
     number: u64,
-    /// Its sample has no other.
+    /// The chunk's sample has no other.
     is_root: bool,
     /// Where its chaining value goes.
     slot: usize,

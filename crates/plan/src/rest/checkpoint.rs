@@ -142,7 +142,7 @@ impl Checkpoint {
         self.text.len()
     }
 
-    /// Those with whom the epoch began. This and [`Self::stages`] are not for a [step](Self::step).
+    /// The members with whom the epoch began. This and [`Self::stages`] are not for a [step](Self::step).
     pub fn first_members(&self) -> Membership {
         self.stages().next().expect("any text has a first stage").0
     }

@@ -24,7 +24,7 @@ const SAMPLES_A_PASS: u32 = 1 << 25;
 pub struct Rest {
     spec: JobSpec,
     epoch: Epoch,
-    /// Those with whom the epoch began, and their scheme.
+    /// The members with whom the epoch began, and their scheme.
     first_members: Membership,
     scheme: Box<dyn Scheme>,
     division: Division,

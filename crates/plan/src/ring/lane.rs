@@ -45,7 +45,7 @@ pub(super) struct Lane<'a> {
     pub first: Seat,
     pub len: u32,
     pub mix: Option<&'a BandOrder>,
-    /// Its phase in epoch 0.
+    /// The lane's phase in epoch 0.
     pub first_phase: u32,
     pub era_rotations: u64,
     pub shape: Shape,
@@ -220,7 +220,7 @@ impl Rings {
         }
     }
 
-    /// Those of all rings but the first and the last, which have other lengths.
+    /// The positions of all rings but the first and the last, which have other lengths.
     fn usual_positions(&self) -> Range<u32> {
         1..self.ring(self.count() - 1).start.max(1)
     }

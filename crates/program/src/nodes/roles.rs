@@ -97,7 +97,7 @@ pub struct MasterSettings {
     // journal/a-missing-manifest-is-never-a-first-start.md.
     #[arg(long)]
     pub keep_trying: bool,
-    /// Its job may have no name, though --dir has no record. `reshuffle up` gives this
+    /// The master's job may have no name, though --dir has no record. `reshuffle up` gives this
     #[arg(long, hide = true)]
     pub allow_unnamed: bool,
     #[command(flatten)]
@@ -186,7 +186,7 @@ pub struct WorkerSettings {
     #[arg(long, value_name = "ID", hide = true)]
     #[serde(serialize_with = "text")]
     pub launch: Option<LaunchId>,
-    /// Its job may have no name, though --dir has no record. `reshuffle up` gives this
+    /// The worker's job may have no name, though --dir has no record. `reshuffle up` gives this
     #[arg(long, hide = true)]
     pub allow_unnamed: bool,
     /// That launch has started this worker before. `reshuffle run` gives this

@@ -67,7 +67,7 @@ pub struct MasterWithStandIns {
     /// Repeated while the real worker is silent or dead, since the others would live on.
     last_report: Option<WorkerReport>,
     repeat_at: Time,
-    /// Of the last proposal, which the stand-ins say that they have saved.
+    /// The number of the last proposal, which the stand-ins say that they have saved.
     saved: Option<BallotNumber>,
 }
 

@@ -77,7 +77,7 @@ impl Announcer {
         due
     }
 
-    /// Those of one worker that are not yet due.
+    /// The announcements of one worker that are not yet due.
     pub fn take(&mut self, link: LinkId) -> Option<Vec<Announcement>> {
         Some(self.held.remove(&link)?.blocks)
     }

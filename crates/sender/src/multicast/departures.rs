@@ -17,7 +17,7 @@ pub struct Departures<Sequel> {
     socket_link: LinkId,
     gathered: Vec<(Ipv4Addr, UnsealedBurst)>,
     gathered_bytes: u64,
-    /// Of each batch from `first_batch` on. Zero if it has gone.
+    /// The bytes of each batch from `first_batch` on. Zero if it has gone.
     batch_bytes: VecDeque<u64>,
     first_batch: u64,
     bytes: u64,

@@ -120,7 +120,7 @@ impl Content {
         }
     }
 
-    /// Of its next turn. An end is charged when it is sent, as other short messages are.
+    /// The bytes of its next turn. An end is charged when it is sent, as other short messages are.
     fn wire_bytes(&self, bits_per_second: Option<u64>, mtu: u16) -> u64 {
         match self {
             Self::Multicast(transmission) => {

@@ -87,7 +87,7 @@ struct Announced {
 
 #[derive(Default)]
 struct Position {
-    /// Its recent blocks, in order: the newer ones, and the older.
+    /// The worker's recent blocks, in order: the newer ones, and the older.
     announced: [Vec<Announced>; 2],
     announced_frames: u64,
     /// The end of the last block that the worker has asked about. It has evidently dealt with all before that.
@@ -131,7 +131,7 @@ struct Interval {
 #[derive(Clone, Copy, Default)]
 struct Frames {
     announced: f64,
-    /// Those that requests have passed. Unlike the announced ones, they are the very frames that were lost or not.
+    /// The frames that requests have passed. Unlike the announced ones, they are the very frames that were lost or not.
     settled: f64,
     lost: f64,
 }

@@ -14,7 +14,7 @@ pub enum WaitsFor {
     ItsShare,
     /// Something to send, room at the workers, or a rate that it has lowered itself.
     SomethingElse,
-    /// It is behind.
+    /// The sender is behind.
     Nothing,
 }
 

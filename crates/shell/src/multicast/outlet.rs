@@ -22,7 +22,7 @@ pub struct MulticastOutlet {
 }
 
 impl MulticastOutlet {
-    /// It uses them for as long as the caller keeps them.
+    /// The outlet uses them for as long as the caller keeps them.
     pub fn turn_to(&self, sockets: &Arc<MulticastSender>) {
         *lock(&self.sockets) = Arc::downgrade(sockets);
     }

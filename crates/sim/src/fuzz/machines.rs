@@ -148,7 +148,7 @@ fn start(host: Host, job: &Scenario, now: Time) -> Box<dyn Machine> {
     }
 }
 
-/// The same message, with the checksums of any frames in it made good.
+/// This message, with the checksums of any frames in it made good.
 pub fn resealed(body: &[u8]) -> Vec<u8> {
     let Ok((FromRelay::Frames, tail)) = message::decode_head(body) else { return body.to_vec() };
     let mut sealed = body_of(&FromRelay::Frames);

@@ -11,7 +11,7 @@ use crate::random::Random;
 
 /// Beyond this, a piece is mostly payload.
 const FIELD_BYTES: usize = 160;
-/// Of the time and the [`Step`](super::Step) that may come before a message.
+/// The most bytes of the time and the [`Step`](super::Step) that may come before a message.
 const MAX_STEP_BYTES: usize = 7;
 
 pub fn mutate(input: &[u8], seed: u64) -> Vec<u8> {

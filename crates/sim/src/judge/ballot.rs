@@ -58,7 +58,7 @@ pub struct BallotWatch {
     master: Host,
     id: MasterId,
     launch: Option<LaunchId>,
-    /// Of the job, or of this master's launch.
+    /// The first members of the job, or of this master's launch.
     first_members: Membership,
     has_etcd: bool,
     may_found: bool,
@@ -73,7 +73,7 @@ pub struct BallotWatch {
     /// The run that each worker's hello remembered.
     runs: BTreeMap<End, RunId>,
     changes: BTreeMap<End, Change>,
-    /// Of its last proposal.
+    /// The setting of its last proposal.
     setting: Setting,
     term: Term,
     /// The records that other masters' reports have brought, unless this master has hung up on those.

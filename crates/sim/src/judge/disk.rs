@@ -29,7 +29,7 @@ pub struct DiskWatch {
     disk: MemoryDisk,
     name: String,
     job: JobId,
-    /// Of what was durable when that was last asked.
+    /// The recovery of what was durable when that was last asked.
     recovery: RefCell<Option<Recovery>>,
     /// How many faults it has now.
     pub faults: u32,
@@ -175,7 +175,7 @@ impl DiskWatch {
         samples_among(self.recovery().intact())
     }
 
-    /// The same with the XORs, sorted.
+    /// The durable samples with the XORs, sorted.
     pub fn durable_records(&self) -> Vec<RecordId> {
         self.recovery().intact().iter().copied().collect()
     }
@@ -265,7 +265,7 @@ impl DiskWatch {
         Snapshot { data, index, header: Vec::new() }
     }
 
-    /// Of what is durable now.
+    /// The recovery of what is durable now.
     fn recovery(&self) -> RefMut<'_, Recovery> {
         RefMut::map(self.recovery.borrow_mut(), |recovery| {
             recovery.take_if(|it| !self.disk.has_durable_files_of(it.contents()));

@@ -150,13 +150,13 @@ impl SilenceWatch {
         self.named.remove(&at);
     }
 
-    /// Those that are silent, and have not been so for long enough to go on without them.
+    /// The workers that are silent, and have not been so for long enough to go on without them.
     pub fn awaited(&self) -> BTreeSet<String> {
         let silent = self.workers.iter().filter(|(_, it)| !it.was_heard).map(|(name, _)| name.clone());
         &silent.collect::<BTreeSet<_>>() - &self.overdue()
     }
 
-    /// Those that have been silent for `--evict-after`.
+    /// The workers that have been silent for `--evict-after`.
     pub fn overdue(&self) -> BTreeSet<String> {
         let overdue =
             self.workers.iter().filter(|(_, it)| it.longest_silence + TOLERANCE >= self.evict_after);

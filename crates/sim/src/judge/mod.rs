@@ -79,7 +79,7 @@ pub struct Judge {
     launches: BTreeMap<Host, LaunchWatch>,
     /// The launch that each process was started for.
     launch_of: BTreeMap<Host, LaunchId>,
-    /// Of the latest launch.
+    /// The history of the latest launch.
     pub history: History,
     pub forgetting: Forgetting,
     workers: Vec<WorkerWatch>,

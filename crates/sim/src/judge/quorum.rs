@@ -27,7 +27,7 @@ pub enum Basis {
     },
 }
 
-/// Those that have answered a ballot.
+/// The holders that have answered a ballot.
 #[derive(Debug, Default)]
 pub struct Turnout {
     /// With whether each had a record of the run.

@@ -14,7 +14,7 @@ pub struct Entry {
     /// Absent if it founded a run.
     pub base: Option<BallotNumber>,
     pub basis: Basis,
-    /// Of the holders that had answered when it was proposed.
+    /// The losses of the holders that had answered when it was proposed.
     pub losses: Vec<Loss>,
     pub is_committed: bool,
 }

@@ -36,7 +36,7 @@ impl Recovery {
         &self.intact
     }
 
-    /// Those of the records that are missing or damaged.
+    /// The subset of the records that are missing or damaged.
     pub fn not_intact(&mut self, records: &BTreeSet<RecordId>) -> BTreeSet<RecordId> {
         self.check(records.iter().copied());
         records - &self.intact

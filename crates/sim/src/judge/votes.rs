@@ -124,8 +124,8 @@ impl Votes {
         }
     }
 
-    /// Those that have saved a proposal. They must be all that were sent it, and none may have had a later record than
-    /// its base.
+    /// The holders that have saved a proposal. They must be all that were sent it, and none may have had a later
+    /// record than its base.
     pub fn savers(
         &self,
         proposal: BallotNumber,
@@ -141,7 +141,7 @@ impl Votes {
         Ok(saved)
     }
 
-    /// Those that have promised, and the masters that have excused themselves for holding another run.
+    /// The holders that have promised, and the masters that have excused themselves for holding another run.
     pub fn answerers(&self, proposal: &JobRecord) -> impl Iterator<Item = Host> {
         let foreign = self.runs_held.iter().filter(|it| it.1 != proposal.run).map(|it| it.0);
         self.ballots[&proposal.number].promised.keys().map(|end| end.peer).chain(foreign)

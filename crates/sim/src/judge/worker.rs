@@ -48,9 +48,9 @@ pub struct WorkerWatch {
     name: String,
     setup: WorkerSetup,
     fault_mix: FaultMix,
-    /// Its samples have one size, and nothing harms its disk.
+    /// The job's samples have one size, and nothing harms its disk.
     has_room_for_its_records: bool,
-    /// Its slices then arrive while they are read, as after an early start.
+    /// The job has rounds. The worker's slices then arrive while they are read, as after an early start.
     has_rounds: bool,
     is_one_pass: bool,
     pub disk: DiskWatch,
@@ -74,9 +74,9 @@ struct Knowledge {
     /// How long it has run, as far as its reports show. A pause stops its disk's threads too, and does not count.
     running_for: Duration,
     reported_at: Option<Time>,
-    /// Of the last directive, with its running time when it first reported after one of that term.
+    /// The term of the last directive, with its running time when it first reported after one of that term.
     term: (Term, Option<Duration>),
-    /// Of its latest record, if the job has readers.
+    /// The settings of its latest record, if the job has readers.
     spec: Option<JobSpec>,
     roster: Option<Membership>,
     launch: EffectiveLaunch,
@@ -106,7 +106,7 @@ struct Knowledge {
     coming_bytes: u64,
     validation: ValidationWatch,
     validation_bytes: u64,
-    /// Its last word to the master was that it holds the coming slice.
+    /// The worker's last word to the master was that it holds the coming slice.
     acknowledged: bool,
     /// As of its first needs for each epoch: copies that it had freed, or that the stream does not offer.
     wanted_though_held: BTreeMap<Epoch, BTreeSet<SampleId>>,
@@ -114,11 +114,12 @@ struct Knowledge {
     asks: BTreeMap<u16, Wish>,
     /// The ranks that have been given a slice, and have asked for none since.
     reading_ranks: BTreeSet<u16>,
-    /// Those that have no answer yet, on connections that are still open.
+    /// The requests that have no answer yet, on connections that are still open.
     waiting: BTreeMap<End, (u16, Wish)>,
-    /// Those that have waited beside another wish of the same rank. The worker cannot tell one of them from a look.
+    /// The requests that have waited beside another wish of the same rank. The worker cannot tell one of them from
+    /// a look.
     contested: BTreeSet<End>,
-    /// Those that have waited for a released slice which all ranks had given up.
+    /// The requests that have waited for a released slice which all ranks had given up.
     too_late: BTreeSet<End>,
     /// The connections that asked where a sample is while it was durable and intact, in another place than they knew.
     seeking_moved: BTreeSet<End>,
@@ -748,7 +749,7 @@ impl WorkerWatch {
         Ok(())
     }
 
-    /// Of the released slice.
+    /// The position is one of the released slice.
     fn was_discarded(&self, position: usize) -> bool {
         let mut leases =
             self.leases.iter().filter(|(_, release)| Some(*release) == self.process.served.0.as_ref());
@@ -867,7 +868,7 @@ impl Knowledge {
         self.spec.iter().flat_map(JobSpec::removals).any(|it| it.samples.has(sample))
     }
 
-    /// Of the release that the link works towards.
+    /// The serial of the release that the link works towards.
     fn coming_serial(&self) -> u64 {
         let is_filling = self.goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Released));
         self.release.as_ref().map_or(0, |release| release.serial) + u64::from(!is_filling)

@@ -13,7 +13,7 @@ const OVERLAY: u32 = 0x794c_7630;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FileSystem {
-    /// The same for all files that are known to draw on one room.
+    /// An id that is the same for all files that are known to draw on one room.
     pub id: u64,
     /// The id that an overlay on it would have. An overlay tells nothing of the disk below but its size.
     pub id_of_overlays: u64,

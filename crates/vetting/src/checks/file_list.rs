@@ -17,7 +17,7 @@ const MAX_NAMES: usize = 10_000_000;
 #[derive(Clone, PartialEq)]
 pub enum Role {
     Training,
-    /// It is of the split with this name.
+    /// The file is of the split with this name.
     HeldOut(String),
     /// The list's own reader would not give all of it. The text says why, and the list's name follows it.
     LeftOut(String),

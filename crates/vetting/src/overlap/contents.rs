@@ -25,7 +25,7 @@ pub struct Shared {
     pub samples: u64,
     /// With those that only look so, or may have been counted twice. They are no reason to leave a file out.
     pub suspected: u64,
-    /// Those of them whose bytes the job has dropped, and trains on under no other key.
+    /// The number of them whose bytes the job has dropped, and trains on under no other key.
     pub dropped: u64,
     /// Whether it has all samples of one of the job's shards, alone or with other files, or any that the job holds out.
     pub is_no_chance: bool,

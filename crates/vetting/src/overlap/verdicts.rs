@@ -17,7 +17,7 @@ const FEWEST_OLD_ROWS: u64 = 8;
 /// So may one in so many of a file's rows.
 const ROWS_A_CHANCE: u64 = 100;
 
-/// They hold for one addition, and no later one inherits them.
+/// The verdicts hold for one addition, and no later one inherits them.
 #[derive(Clone, Debug, Default)]
 pub struct Verdicts {
     pub new: BTreeSet<String>,

@@ -108,7 +108,7 @@ impl Assembler {
         self.close(block);
     }
 
-    /// Of all the blocks that still lack shards.
+    /// The bytes of all the blocks that still lack shards.
     pub fn partial_bytes(&self) -> usize {
         self.partial_bytes
     }

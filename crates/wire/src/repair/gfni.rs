@@ -16,11 +16,11 @@ type Unit = [u8; SHARD_UNIT_BYTES];
 /// By the byte of the product, and then by that of the element.
 type Matrices = [[u64; 2]; 2];
 
-/// Those of each factor that has only a low byte, or only a high one. Any other's are the XOR of two of these.
+/// The matrices of each factor that has only a low byte, or only a high one. Any other's are the XOR of two of these.
 static MATRICES: LazyLock<[[Matrices; 256]; 2]> =
     LazyLock::new(|| [0, 8].map(|shift| std::array::from_fn(|byte| matrices_of((byte as u16) << shift))));
 
-/// It exists only on a processor that has the instructions.
+/// A value of this type exists only on a processor that has the instructions.
 pub struct Gfni(());
 
 impl Gfni {

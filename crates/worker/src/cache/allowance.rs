@@ -13,14 +13,14 @@ use super::Policy;
 const BYTES_A_SAMPLE: f64 = 128.0;
 /// A longer key adds its excess to the allowance.
 const KEY_BYTES: f64 = 60.0;
-/// Of the allowance's 256 KiB. The rest is for the header, twice, and for the second records of a move.
+/// An index's part of the allowance's 256 KiB. The rest is for the header, twice, and for the second records of a move.
 const BYTES_AN_INDEX: u64 = 64 << 10;
 /// For each further piece that the mean sample lies in, another [`HEADROOM_DIVISOR`]th of the file is left free.
 const HARMLESS_EXTENTS: u64 = 8;
 const HEADROOM_DIVISOR: u64 = 1024;
 /// Slices whose weights differ by less than this part are taken to have the same number of samples.
 const LIKE_SLICES_DIVISOR: u64 = 16;
-/// Of what [`BYTES_AN_INDEX`] leaves. A repack costs enough to use it.
+/// The part of what [`BYTES_AN_INDEX`] leaves. A repack costs enough to use it.
 const BYTES_BEFORE_A_REPACK: u64 = 64 << 10;
 /// Records number the copies that a disk has held, so they get longer with the years.
 const FORESEEN_EPOCHS: u64 = 1000;

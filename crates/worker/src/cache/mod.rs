@@ -174,7 +174,7 @@ impl SampleCache {
         is_verified && !self.reservation.awaits_repack() && !self.policy.erasure.is_pending()
     }
 
-    /// Of the coming slice.
+    /// The percentage held of the coming slice.
     pub fn percent_held(&self) -> u8 {
         let (held, all) = self.plan().slice_progress();
         (100 * u64::from(held)).checked_div(all.into()).unwrap_or(100) as u8

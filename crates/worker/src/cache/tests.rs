@@ -82,7 +82,7 @@ fn task_for(spec: &JobSpec, members: &Membership, goal: (Portion, Stream), held:
 pub struct Rig {
     pub cache: SampleCache,
     pub disk: MemoryDisk,
-    /// Of the samples that it makes up itself.
+    /// The size of the samples that it makes up itself.
     size: usize,
     /// The most that all files together have taken after any task.
     peak_bytes: u64,

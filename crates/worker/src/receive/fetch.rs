@@ -42,7 +42,7 @@ pub struct Fetcher {
     to_fetch_throttle: Throttle,
     /// Samples have been added since the list was made, so it may no longer be in reading order.
     is_out_of_order: bool,
-    /// Of the last read whose samples were put at the front of that list.
+    /// The position of the last read whose samples were put at the front of that list.
     hastened_position: Option<usize>,
     /// Drafts whose other stripes will not come unasked, with where their gap began when we last asked.
     /// Starting a huge sample over at each lost stripe might never end.
@@ -128,9 +128,9 @@ impl Reading<'_> {
 struct Fetch {
     samples: Vec<SampleId>,
     is_urgent: bool,
-    /// It began as an ordinary one, and a read has come to wait for it.
+    /// The fetch began as an ordinary one, and a read has come to wait for it.
     is_hurried: bool,
-    /// Its samples came from the queue of retries.
+    /// The fetch's samples came from the queue of retries.
     is_retry: bool,
     most_bytes: u64,
     asked_at: Time,

@@ -12,7 +12,7 @@ use crate::cache::{Mark, SampleCache};
 
 #[derive(Default)]
 pub struct GapFinder {
-    /// They wait their turn, since probes that overtook each other might never end.
+    /// The ranges wait their turn, since probes that overtook each other might never end.
     announced: Vec<Range<u32>>,
     phase: Phase,
 }

@@ -12,7 +12,7 @@ const MOST_SEARCHED: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Vouchers {
-    /// Those that came under earlier plans. As a rule, only their samples are asked for.
+    /// The vouchers that came under earlier plans. As a rule, only their samples are asked for.
     filed: SampleTable<Voucher>,
     /// Of two for one sample, the later comes last.
     recent: Vec<(SampleId, Voucher)>,

@@ -30,7 +30,7 @@ pub enum Arrived {
     FromPeer(Box<DecodedBlock>),
 }
 
-/// It is decoded in place.
+/// A block is decoded in place.
 pub struct ArrivedBlock {
     pub header: Header,
     pub bytes: Buffer,
@@ -77,7 +77,7 @@ pub enum Piece {
     Whole(Verified),
     /// A whole sample that is in the data file already.
     Landed(Landed),
-    /// It cannot be judged until all stripes of its sample have come.
+    /// A stripe cannot be judged until all stripes of its sample have come.
     Stripe {
         label: RecordLabel,
         offset: u64,

@@ -8,7 +8,8 @@ use crate::heritage::Heritage;
 #[derive(Clone, Copy, Default)]
 pub struct Holders<'a> {
     pub first: Option<&'a str>,
-    /// It has the sample if the first lacks it. An earlier job was passing it from here to there when it ended.
+    /// The second holder has the sample if the first lacks it. An earlier job was passing it from here to there
+    /// when it ended.
     pub second: Option<&'a str>,
 }
 

@@ -19,7 +19,7 @@ pub struct ListTask {
 pub enum ListSource {
     /// There is a position for each of the records; or none, if those are only to be checked.
     Index { positions: Vec<u32>, records: DescribeTask },
-    /// Those of them that the slice has.
+    /// The subset of them that the slice has.
     Writes { writes: Vec<FreshRecords>, slice: Arc<Positions> },
 }
 

@@ -82,7 +82,7 @@ pub struct EpochPlan {
     /// This worker's slice of the release. Absent if it has none.
     pub released: Option<SlicePlan>,
     pub coming: Option<ComingSlice>,
-    /// Its part in the stream towards the goal; or why it cannot take part, and the remedy.
+    /// The worker's part in the stream towards the goal; or why it cannot take part, and the remedy.
     pub share: Result<Share, String>,
     pub budget: Budget,
     /// Present if the rest of an epoch must keep only these XORs, since others may contain dropped samples. Sorted.
@@ -628,7 +628,7 @@ impl PlanTask {
         Ok(share)
     }
 
-    /// Those that the step to the next epoch has a use for.
+    /// The XORs that the step to the next epoch has a use for.
     fn useful_xors(&mut self) -> Option<Vec<RecordId>> {
         let Target { members, goal: Some((portion, _)), .. } = &self.target else { return None };
         if portion.checkpoint.is_none() || self.spec.rounds() > 1 || self.spec.removals().is_empty() {

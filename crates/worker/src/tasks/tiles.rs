@@ -28,7 +28,7 @@ pub struct Tiling {
 /// What is known so far of a sample that may stay.
 #[derive(Clone, Copy)]
 struct Fate {
-    /// Its place among the slice's samples in ascending order.
+    /// The sample's place among the slice's samples in ascending order.
     nth: u32,
     band: u8,
     /// That of the first worker to come for it, or 0.

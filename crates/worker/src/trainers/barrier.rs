@@ -21,7 +21,7 @@ use crate::epoch::EpochState;
 
 #[derive(Clone, PartialEq)]
 pub struct Ask {
-    /// Its epoch is as trainers count, from the job's epoch offset on.
+    /// The portion's epoch is as trainers count, from the job's epoch offset on.
     pub portion: Portion,
     /// Present if the trainer will take the epoch only under this membership.
     pub members: Option<Membership>,

@@ -61,7 +61,7 @@ impl KnownDrops {
         self.cells.clone()
     }
 
-    /// Those that a trainer which asks now leaves out, in order.
+    /// The positions that a trainer which asks now leaves out, in order.
     pub fn withdrawn_positions(&self) -> &[usize] {
         &self.withdrawn_positions
     }

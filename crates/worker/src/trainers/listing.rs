@@ -80,9 +80,10 @@ pub struct Listing {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EntryState {
     Absent,
-    /// It has the key, hash and size, but the sample has left the place that it gives.
+    /// The entry has the key, hash and size, but the sample has left the place that it gives.
     Named,
-    /// It gives the place of the copy that is held, which is not durable yet, or fell into doubt while it was listed.
+    /// The entry gives the place of the copy that is held, which is not durable yet, or fell into doubt while it
+    /// was listed.
     Current,
     Readable,
 }

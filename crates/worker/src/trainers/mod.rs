@@ -124,9 +124,9 @@ pub struct TrainerSessions {
 /// What trainers do with the released slice.
 #[derive(Clone, Copy, PartialEq)]
 enum SliceUse {
-    /// It has not been worked out yet.
+    /// The slice has not been worked out yet.
     NotBegun,
-    /// It was released early, and its stream still runs.
+    /// The slice was released early, and its stream still runs.
     Arriving,
     Reading,
     /// All have asked for the coming epoch, so its samples need no keeping.
@@ -136,7 +136,7 @@ enum SliceUse {
 struct Waiter {
     request: Request,
     phase: LookupPhase,
-    /// Of a request for a slice, while the worker may lack a drop from before it.
+    /// The ticket of a request for a slice, while the worker may lack a drop from before it.
     ticket: Option<Ticket>,
 }
 

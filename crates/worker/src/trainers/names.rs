@@ -18,7 +18,7 @@ const LISTS_WITHIN: Duration = ms(50);
 
 #[derive(Default)]
 pub struct MissingNames {
-    /// Those that are being asked for, or were last.
+    /// The positions that are being asked for, or were last.
     positions: Range<usize>,
     /// Present while a trainer waits for the first of them.
     ask_at: Option<Time>,

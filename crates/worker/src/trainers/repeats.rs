@@ -2,7 +2,7 @@
 
 use reshuffle_plan::SampleId;
 
-/// Those samples, with each of their positions. Sorted.
+/// The repeated samples, with each of their positions. Sorted.
 #[derive(Default)]
 pub struct Repeats(Vec<(SampleId, u32)>);
 

@@ -63,7 +63,7 @@ pub struct Rounds {
 struct StreamProgress {
     plans: u64,
     awaited: u32,
-    /// Of the round that is arriving.
+    /// The samples held of the round that is arriving.
     held: u32,
 }
 

@@ -31,7 +31,7 @@ pub struct ValidationSessions {
     data_file: PathBuf,
     lease_file: PathBuf,
     new_list: NewList,
-    /// Of each part that has been asked for.
+    /// The listing of each part that has been asked for.
     listings: Vec<(Membership, Listing)>,
     waiters: Waiters<Waiter>,
     /// The members for which a request was last refused, and until when they count as named.

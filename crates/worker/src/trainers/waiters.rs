@@ -45,7 +45,7 @@ impl<W> Waiters<W> {
         self.by_link.values_mut().map(|(waiter, _)| waiter)
     }
 
-    /// Those for whom there is no `answer` wait on.
+    /// The waiters for whom there is no `answer` wait on.
     pub fn answer_each(
         &mut self,
         out: &mut Outbox,

@@ -27,7 +27,7 @@ pub struct Indexer {
     /// To found one of these anew could bring dropped samples back.
     changed: Arc<ChangedJobs>,
     state: State,
-    /// Of the last attempt that has ended, if that has failed.
+    /// The error of the last attempt that has ended, if that has failed.
     error: Option<CorpusError>,
 }
 

@@ -176,7 +176,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
 struct MasterNode {
     config: MasterConfig,
     corpus: Option<GivenCorpus>,
-    /// Its corpus has been held against a record.
+    /// The master's corpus has been held against a record.
     knows_its_job: bool,
     is_supervised: bool,
     indexer: Indexer,

@@ -79,7 +79,7 @@ impl TakedownLooks {
 #[derive(Default)]
 struct Shared {
     own_manifest: String,
-    /// It is held throughout a reading.
+    /// The lock is held throughout a reading.
     files: Mutex<Option<(String, Takedowns)>>,
     last: Mutex<Option<Reading>>,
 }

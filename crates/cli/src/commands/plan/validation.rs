@@ -11,7 +11,7 @@ use super::table::show_seconds;
 #[derive(Clone, Copy, Serialize)]
 pub struct ValidationCost {
     samples: usize,
-    /// They cross the link once.
+    /// The validation samples cross the link once.
     bytes: u64,
     link_s: f64,
     /// The mean part, which comes on top of the spare, or out of a `--disk`.

@@ -27,7 +27,7 @@ pub struct Traffic {
     pub sealer: Sealer,
     pub groups: Groups,
     pub bits_per_second: u64,
-    /// Of probes and stream together, with all headers.
+    /// The bytes of probes and stream together, with all headers.
     pub wire_bytes: u64,
 }
 

@@ -43,7 +43,7 @@ use crate::{
 
 /// Threads for reads of megabytes, each of which holds that much memory.
 const LARGE_READS: usize = 32;
-/// Of one call to read ahead. A request that only waits for its turn takes kilobytes too.
+/// The most begun reads of one call to read ahead. A request that only waits for its turn takes kilobytes too.
 const BEGUN_READS: usize = 128;
 /// For a listing that lacks ETags.
 const LISTING_HEADS: usize = 32;
@@ -74,7 +74,7 @@ pub struct Objects {
     known_object: Arc<OnceLock<Path>>,
     /// The files that [`Self::look_for`] has given up on, by their URLs, each with its last failure.
     unanswered: Arc<Mutex<BTreeMap<String, String>>>,
-    /// Its one file need not exist, and a site may have a page for every path.
+    /// A companion's one file need not exist, and a site may have a page for every path.
     is_companion: bool,
     abandoned: watch::Receiver<()>,
 }

@@ -59,12 +59,12 @@ pub struct Audit {
     announced: usize,
     with_gaps: usize,
     checked: usize,
-    /// Of the far host's sockets. Gaps are then no fault of the sender's.
+    /// The overflows of the far host's sockets. Gaps are then no fault of the sender's.
     overflows: u64,
 }
 
 impl Auditor {
-    /// They make a job send where the auditor listens.
+    /// The flags make a job send where the auditor listens.
     pub fn master_flags() -> String {
         format!("--multicast-range {RANGE} --max-groups {MAX_GROUPS} --multicast-port {PORT}")
     }

@@ -49,7 +49,7 @@ struct Timing {
     link_bytes: f64,
     sender_cpu_s: f64,
     loop_cpu_s: f64,
-    /// Of the link's bytes, by the master's count.
+    /// The share of the link's bytes, by the master's count.
     repair_share: f64,
 }
 

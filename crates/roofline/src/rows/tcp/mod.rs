@@ -43,7 +43,7 @@ pub fn first_epoch_sender(bench: &Bench, sample_bytes: usize) -> Result<Figure> 
     Ok(Figure { bare: bare::sender(bench, sample_bytes, 1)?, ..figure })
 }
 
-/// It copies `ring`'s stream to the workers. What it delivers counts.
+/// The relay copies `ring`'s stream to the workers. What it delivers counts.
 pub fn relay(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     let start = |corpus: &str| {
         let relay = bench.start(&bench.near, "relay", &format!("--listen {}:0", bench.near.address));

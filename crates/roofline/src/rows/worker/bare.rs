@@ -44,9 +44,9 @@ const STRIDE: usize = 1_000_003;
 #[derive(Clone, Copy)]
 pub enum Duties {
     None,
-    /// It XORs each two packets with a sample that it reads, and reads samples back.
+    /// The loop XORs each two packets with a sample that it reads, and reads samples back.
     Decoding,
-    /// It reads, seals and sends as much as it receives, and reads back so many bytes for each of those.
+    /// The loop reads, seals and sends as much as it receives, and reads back so many bytes for each of those.
     Serving {
         read_back: f64,
     },

@@ -26,7 +26,7 @@ use crate::{
 const SENDERS: usize = 4;
 const RELAYS: usize = 4;
 const LONGEST_SLICE: usize = 100_000;
-/// It only bounds a hang.
+/// This time only bounds a hang.
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]

@@ -46,7 +46,7 @@ pub struct Candidate {
 
 /// Why one attempt at the lead failed.
 enum Failure {
-    /// It is worth trying again.
+    /// This failure is worth trying again.
     EtcdUnavailable(String),
     Fatal(Exit),
 }

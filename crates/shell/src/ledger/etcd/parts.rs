@@ -156,7 +156,7 @@ mod tests {
 
     use super::{super::gateway::from_base64, *};
 
-    /// Of 1,000 workers, with two faults in every epoch. It has forgotten all but the last 199.
+    /// A record of 1,000 workers, with two faults in every epoch. It has forgotten all but the last 199.
     fn record_at(serial: u64) -> Saved {
         let mut saved = format::tests::saved_at(1000, serial);
         let event = |number: u64| {

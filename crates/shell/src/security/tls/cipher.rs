@@ -14,7 +14,7 @@ pub struct Cipher(Library);
 
 enum Library {
     AwsLc(aws_lc::LessSafeKey),
-    /// It works only in place, so the bytes are copied while they are in the core's cache.
+    /// Ring works only in place, so the bytes are copied while they are in the core's cache.
     Ring(Box<ring::aead::LessSafeKey>),
 }
 

@@ -25,7 +25,8 @@ pub struct Handshake {
     /// What rustls has yet to discard.
     received: Vec<u8>,
     all_received_bytes: usize,
-    /// Of the record that is arriving. No read goes past its end, so all that follows the handshake stays in the socket.
+    /// The header of the record that is arriving. No read goes past its end, so all that follows the handshake
+    /// stays in the socket.
     header: [u8; HEADER_BYTES],
     record_arrived_bytes: usize,
     unsent: Vec<u8>,

@@ -24,7 +24,7 @@ pub struct Reach {
     /// For each recent block, the bytes of a frame, and whether any frame came.
     recent: VecDeque<(usize, bool)>,
     blocks_since_short_datagram: Option<usize>,
-    /// Of the last sender whose block failed.
+    /// The MTU of the last sender whose block failed.
     senders_mtu: u16,
 }
 

@@ -34,7 +34,7 @@ const LEAST_BYTES_A_CONNECTION: u64 = 16 << 20;
 pub struct Owner {
     pub name: String,
     pub round: usize,
-    /// It is asked for a [refill](super::refill), and keeps nothing for us.
+    /// The peer is asked for a [refill](super::refill), and keeps nothing for us.
     pub is_holder: bool,
     /// What has yet to be asked for.
     pub parts: VecDeque<Part>,
@@ -60,7 +60,7 @@ pub struct Part {
     pub is_last: bool,
 }
 
-/// It may be sent once the cache has synced up to the mark.
+/// A receipt may be sent once the cache has synced up to the mark.
 pub struct Receipt {
     /// The answer that it is for, until the cache has that. The mark is set then.
     pub in_quarantine: Option<AnswerNumber>,
@@ -140,7 +140,7 @@ impl Owner {
         self.lag > self.most_lag + allowance
     }
 
-    /// It was given up so long `ago`, and has given nothing since.
+    /// The owner was given up so long `ago`, and has given nothing since.
     pub fn recall_giving_up(&mut self, ago: Duration) {
         self.lag = self.most_lag.saturating_sub(MAY_LAG_AGAIN_AT_LEAST.max(ago / MAY_LAG_AGAIN_DIVISOR));
     }
@@ -152,7 +152,7 @@ impl Owner {
         self.visit_at = now + self.pause;
     }
 
-    /// It has turned us away, which it may do for `most` in all.
+    /// The owner has turned us away, which it may do for `most` in all.
     pub fn wait_for_a_place(&mut self, now: Time, most: Duration) {
         self.put_off(now);
         let forgiven = self.lag.min(most.saturating_sub(self.busy_for));

@@ -39,12 +39,12 @@ pub struct Answer {
     pub claims: Vec<Claim>,
     /// Of these samples no more will come, and the cache cannot tell, since they are not among those as a whole.
     pub ended: Vec<SampleId>,
-    /// Those of them that the owner does not have.
+    /// The subset of them that the owner does not have.
     pub lacked: Vec<SampleId>,
     /// These two are its request's.
     pub asked_bytes: u64,
     pub room_bytes: u64,
-    /// Of the blocks that were what we had asked for.
+    /// The bytes of the blocks that were what we had asked for.
     pub block_bytes: u64,
     pub message_bytes: u64,
 }
@@ -65,7 +65,7 @@ pub struct Quarantine {
     bytes: u64,
     gathers_since: Option<Time>,
     retry_at: Time,
-    /// Those that the cache has yet to get through, without their blocks.
+    /// The answers that the cache has yet to get through, without their blocks.
     unwritten: VecDeque<(Mark, Answer)>,
 }
 

@@ -56,7 +56,7 @@ pub struct Speeds {
 #[derive(Default)]
 pub struct Speed {
     bytes: u64,
-    /// Of the answer that is on its way in. They are among `bytes`.
+    /// The bytes of the answer that is on its way in. They are among `bytes`.
     arriving_bytes: u64,
     /// The time for which it was its turn to speak.
     awaited: Duration,

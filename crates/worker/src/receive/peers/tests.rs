@@ -175,7 +175,7 @@ fn owners_are_asked_in_turn() {
     assert!(links.len() == 40 && links.chunks(OWNERS as usize).all(has_all_owners), "{links:?}");
 }
 
-/// Its slice is 1 MB, which takes 20 s at the cap.
+/// The worker's slice is 1 MB, which takes 20 s at the cap.
 fn copy_from_busy_owners(seconds: u64) {
     copy_despite(Hindrance::BusyUntil(Time::from_secs(seconds)), 100, 10_000, Some(400_000), None);
 }
