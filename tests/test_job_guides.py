@@ -9,6 +9,9 @@ import folder_bucket
 import rendezvous
 from pages import ROOT, code_blocks, paste
 
+# Each starts five or more torchruns, and takes most of a minute.
+pytestmark = pytest.mark.slow
+
 IMAGES, LANGUAGE = ROOT / "docs/image-job.md", ROOT / "docs/language-model-job.md"
 STEPS_AN_EPOCH = 31
 # Stands in for the reader, who types the next command once a line has appeared. The output goes to `log`.
@@ -62,7 +65,6 @@ def test_the_image_job_resumes_on_fewer_machines_that_are_all_new(tmp_path):
     assert step >= 30
 
 
-@pytest.mark.slow
 def test_the_image_job_goes_on_without_a_lost_machine(tmp_path):
     steps, ranks = zip(*train_images(tmp_path, loses_a_machine=True), strict=True)
     assert ranks == (3, 2, 2)
@@ -78,7 +80,6 @@ def test_the_language_model_resumes_on_more_machines_with_another_mix(tmp_path):
     assert losses[-1] < losses[0]
 
 
-@pytest.mark.slow
 def test_the_readmes_production_line_trains_and_resumes(tmp_path):
     [loop], [commands] = (code_blocks(ROOT / "README.md", it, "In production") for it in ("python", "sh"))
     (tmp_path / "train.py").write_text(f"{AROUND_THE_LOOP}{loop}torch.distributed.barrier()")
