@@ -1,6 +1,7 @@
 """Machines on one host, each with its own network namespace, capped port, disk and shared memory."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -34,6 +35,14 @@ class Machine:
     disk: Path
     # The words that run a command on it.
     inside: list[str]
+    port: str
+
+    def received_bytes(self) -> int:
+        [link] = json.loads(subprocess.check_output(["ip", "-json", "-stats", "link", "show", self.port]))
+        return link["stats64"]["tx"]["bytes"]
+
+    def clear_shared_memory(self) -> None:
+        sh("mount -t tmpfs none /dev/shm", self.inside)
 
 
 def cap(device: str, mbit: int) -> str:
@@ -70,6 +79,6 @@ def machine(number: int, count: int, disk: Path, disk_bytes: int, port_mbit: int
         )
         subprocess.run([*inside, "ip", "-batch", "-"], input="".join(known), text=True, check=True)
         try:
-            yield Machine(address, disk, inside)
+            yield Machine(address, disk, inside, port)
         finally:
             sh(f"ip link delete {port}")

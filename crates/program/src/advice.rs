@@ -1,11 +1,11 @@
 //! Tells the user what the forecast warns of: before a job starts, and in a master's log whenever that changes.
 
-use std::{path::PathBuf, sync::mpsc, thread};
+use std::{path::PathBuf, sync::mpsc};
 
 use anyhow::{Result, bail};
 use reshuffle_corpus::Manifest;
 use reshuffle_forecast::{KeyBytes, Transport, Warning, warnings};
-use reshuffle_plan::{DiskLimit, JobSpec, Membership};
+use reshuffle_plan::{DiskLimit, JobSpec, Membership, grid::SampleSet};
 use reshuffle_wire::multicast::MIN_MTU;
 
 use crate::{
@@ -39,6 +39,7 @@ impl Adviser {
     pub fn report_mixes<'a>(
         &self,
         changed: impl IntoIterator<Item = &'a JobSpec>,
+        takedowns: &[SampleSet],
         is_new: bool,
     ) -> Result<()> {
         let copies =
@@ -47,7 +48,7 @@ impl Adviser {
         match spec.check_mixes() {
             Err(error) if is_new => bail!(error),
             Err(_) => {}
-            Ok(()) => MixReport::of(&spec)
+            Ok(()) => MixReport::of(&spec.with_takedowns(takedowns, 0))
                 .iter()
                 .for_each(|report| report.to_string().lines().for_each(logging::notice)),
         }
@@ -92,7 +93,7 @@ impl Advice {
     pub fn start(flags: &JobFlags, manifest_path: Option<PathBuf>) -> Result<Self> {
         let (mut transport, span) = (flags.transport_to_forecast()?, tracing::Span::current());
         let (changes, changed) = mpsc::channel::<Job>();
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             let (_entered, mut said) = (span.enter(), Vec::new());
             while let Ok(change) = changed.recv() {
                 let (spec, members, disks, mtu) = changed.try_iter().last().unwrap_or(change);

@@ -72,7 +72,8 @@ pub struct Cluster {
 pub enum GivenManifest<'a> {
     /// The job keeps its changes and notes beside it. A URL that has no manifest gets one.
     Pinned(&'a ManifestPlace),
-    /// It must exist, and nothing is read or written beside it. A benchmark must not pass for a job that trains.
+    /// The manifest must exist, and nothing is read or written beside it. A benchmark must not pass for a job that
+    /// trains.
     ToRead(&'a ManifestPlace),
 }
 
@@ -162,7 +163,11 @@ impl Cluster {
         };
         let is_new = folder.recorded_scheme().is_none() && workers_before.is_none();
         let adviser = Adviser::new(job, &manifest)?;
-        adviser.report_mixes(changed.iter().chain(&kept.own), is_new && nodes.etcd.urls()?.is_empty())?;
+        adviser.report_mixes(
+            changed.iter().chain(&kept.own),
+            &takedowns.unwrap_or_default(),
+            is_new && nodes.etcd.urls()?.is_empty(),
+        )?;
         let warnings = adviser.before_start(&nodes.workers, &[nodes.worker.disk_limit()], is_new)?;
         let masters = masters::addresses(nodes)?;
         let mut cluster = Self {
@@ -295,7 +300,7 @@ impl Cluster {
         let request =
             ToMaster::ChangeMembers { add: members.names().to_vec(), remove: Vec::new(), force: false };
         let (masters, security) = (self.masters.clone(), self.security.clone());
-        thread::spawn(move || operator::ask_all(&masters, &request, &security, CONFIRM_WITHIN));
+        reshuffle_threads::spawn(move || operator::ask_all(&masters, &request, &security, CONFIRM_WITHIN));
     }
 
     /// Starts those workers `among` these that it has not yet, and waits until the master has heard every node.
