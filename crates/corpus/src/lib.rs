@@ -92,8 +92,3 @@ pub use staging::{
 };
 pub use synthetic::Synthetic;
 pub use view::{Lists, ViewDraft};
-
-/// A setting of the trials in journal/scattered-reads-of-a-store.md.
-fn trial(name: &str) -> Option<u64> {
-    std::env::var(format!("TRIAL_{name}")).ok()?.parse().ok()
-}

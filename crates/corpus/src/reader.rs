@@ -382,34 +382,6 @@ impl RemoteCorpus for FileCorpus {
     fn read_ahead(&self, samples: &[SampleId], done: Box<dyn FnOnce(Reads) + Send>) {
         let source =
             self.source.remote().expect("only a corpus with a remote source is handed out as remote");
-        if let Some(gap_bytes) = crate::trial("GAP")
-            && let Ok(found) =
-                samples.iter().map(|&it| self.find(it).map(|it| it.1)).collect::<Result<Vec<_>, _>>()
-        {
-            let mut order = Vec::from_iter(0..found.len());
-            order.sort_by_key(|&at| (&found[at].file.path, found[at].range.start));
-            // Each sample's request, and its place in the answer.
-            let (mut requests, mut places) = (Vec::<(File, Range<u64>)>::new(), vec![(0, 0..0); found.len()]);
-            for at in order {
-                let FileSample { file, range, .. } = &found[at];
-                let joins = |(last_file, last): &mut (File, Range<u64>)| {
-                    last_file == file && crate::formats::try_to_join(last, range, gap_bytes, 16 << 20)
-                };
-                if !requests.last_mut().is_some_and(joins) {
-                    requests.push((file.clone(), range.clone()));
-                }
-                let start = requests[requests.len() - 1].1.start;
-                places[at] =
-                    (requests.len() - 1, (range.start - start) as usize..(range.end - start) as usize);
-            }
-            let split = move |answers: Vec<Result<Vec<u8>, CorpusError>>| {
-                done(match answers.into_iter().collect::<Result<Vec<_>, _>>() {
-                    Ok(all) => places.into_iter().map(|(at, place)| Ok(all[at][place].to_vec())).collect(),
-                    Err(error) => vec![Err(error.into())],
-                })
-            };
-            return source.read_ahead(requests.into_iter().map(Ok).collect(), Box::new(split));
-        }
         source.read_ahead(
             samples.iter().map(|&sample| self.find(sample).map(|(_, it)| (it.file, it.range))).collect(),
             Box::new(|reads| done(reads.into_iter().map(|read| Ok(read?)).collect())),

@@ -122,17 +122,6 @@ impl Others {
         self.deal.holder(sample.path(), is_live).unwrap_or(self.own)
     }
 
-    /// A lost sender's files are mirrored again, or all files, as the trial says.
-    fn demand_for(&self, sample: &FileSample, demand: Demand) -> Demand {
-        let has_moved = self.deal.holder(sample.path(), |_| true) != Some(self.holder_of(sample));
-        let mirrors = match crate::trial("MIRROR") {
-            Some(1) => has_moved,
-            Some(2) => true,
-            _ => false,
-        };
-        if demand == Demand::Few && mirrors { Demand::Most } else { demand }
-    }
-
     fn may_be_here(&self, holder: usize) -> bool {
         holder == self.own || self.has_others_copies
     }
@@ -147,12 +136,11 @@ impl Others {
         while wanted.iter().any(Wanted::is_open) {
             let (mut by_holder, demand) = (BTreeMap::<_, Vec<_>>::new(), shelf.demand());
             for it in wanted.iter_mut().filter(|it| it.is_open()) {
-                let demand = self.demand_for(&it.sample, demand);
                 if let Some(holder) = self.read_here(shelf, it, demand) {
-                    by_holder.entry((holder, calls_for_mirrors(demand))).or_default().push(it);
+                    by_holder.entry(holder).or_default().push(it);
                 }
             }
-            self.ask(by_holder);
+            self.ask(by_holder, demand);
             if demand == Demand::MostAtOnce {
                 self.read_early(&shelf.corpus, wanted);
             }
@@ -171,8 +159,7 @@ impl Others {
     /// Leaves the pieces that wait for mirrors to the storage, in order, as far as the budget for that goes.
     fn read_early(&self, corpus: &FileCorpus, wanted: &mut [Wanted]) {
         let own_bytes = corpus.bytes() / self.peers.len().max(1) as u64;
-        let budget = own_bytes / crate::trial("EARLY").unwrap_or(BYTES_AN_EARLY_BYTE)
-            + store_bytes() / crate::trial("ARRIVALS").unwrap_or(ARRIVALS_AN_EARLY_BYTE);
+        let budget = own_bytes / BYTES_AN_EARLY_BYTE + store_bytes() / ARRIVALS_AN_EARLY_BYTE;
         let mut spent = self.early_bytes.lock().unwrap();
         // A batch leaves only when it is whole, so it is not cut short.
         if *spent < budget {
@@ -211,15 +198,15 @@ impl Others {
     }
 
     /// All requests leave before the first answer is awaited, so the holders read side by side.
-    fn ask(&self, by_holder: BTreeMap<(usize, bool), Vec<&mut Wanted>>) {
-        let send = |((holder, mirrors), wanted): ((usize, bool), Vec<_>)| {
-            let request = if mirrors { Request::Read } else { Request::ReadFew };
+    fn ask(&self, by_holder: BTreeMap<usize, Vec<&mut Wanted>>, demand: Demand) {
+        let request = if calls_for_mirrors(demand) { Request::Read } else { Request::ReadFew };
+        let send = |(holder, wanted): (usize, Vec<_>)| {
             let pieces = Vec::from_iter(wanted.iter().map(|it: &&mut Wanted| it.piece));
             let link = self.peers[holder].take_idle();
             let link = link.and_then(|mut link| link.send(&request(pieces.clone())).ok().map(|()| link));
-            (holder, wanted, pieces, link, request)
+            (holder, wanted, pieces, link)
         };
-        for (holder, wanted, pieces, link, request) in Vec::from_iter(by_holder.into_iter().map(send)) {
+        for (holder, wanted, pieces, link) in Vec::from_iter(by_holder.into_iter().map(send)) {
             let peer = &self.peers[holder];
             let answer = link.and_then(|link| peer.finish(link, |link| receive(link, &pieces)).ok());
             let anew =
