@@ -8,6 +8,7 @@ import threading
 import pytest
 
 from cluster import PATIENCE_S, Nodes, run_reshuffle, wait_until
+from counted_bucket import counted_bucket, random_rows, tar_of
 from launches import finish, train
 from memory_bucket import bucket
 from test_shares import write_rows
@@ -56,6 +57,35 @@ def test_status_shows_how_far_a_launch_has_indexed(site, slow_store, hosts):
     train(machines, 0, samples)
     assert "indexing" not in json.loads(status_of(address, "--json"))
     finish(machines)
+
+
+def test_status_counts_what_each_sender_has_read_of_files_that_are_not_finished(site, monkeypatch):
+    objects = {f"{number}.tar": tar_of(random_rows(number, 1)) for number in range(2)}
+    shard_bytes, may_end = len(objects["0.tar"]), threading.Event()
+
+    class LastByteWaits:
+        def carry(self, request):
+            write = request.wfile.write
+
+            def write_late(data):
+                write(data[:-1])
+                if len(data) == shard_bytes:
+                    may_end.wait(PATIENCE_S)
+                write(data[-1:])
+
+            request.wfile.write = write_late
+
+    def is_shown():
+        indexing = json.loads(status_of(machines[0].dir, "--json") or "{}").get("indexing", {})
+        return indexing.get("files") == 0 and shard_bytes < indexing["bytes"] < indexing["total_bytes"]
+
+    with counted_bucket(monkeypatch, objects) as store, contextlib.ExitStack() as stack:
+        stack.callback(may_end.set)
+        store.pace = lambda _request: LastByteWaits()
+        machines = site.launch("ab", "--corpus", "s3://bucket")
+        wait_until(is_shown, "both senders' bytes are shown")
+        may_end.set()
+        finish(machines)
 
 
 def test_status_shows_how_far_a_master_has_indexed(slow_store, tmp_path):

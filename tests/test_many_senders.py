@@ -1,0 +1,51 @@
+"""A launch with so many automatic senders that each link carries several files while they index."""
+
+import string
+import threading
+
+import pytest
+
+from cluster import PATIENCE_S, wait_until
+from launches import finish
+from test_shares import small_disk  # noqa: F401
+from test_store_passes import PEERS, RELAY, is_from, job  # noqa: F401
+
+pytestmark = [pytest.mark.root, pytest.mark.slow]
+
+HOSTS = string.ascii_lowercase[:20]
+
+
+def count_senders(job):  # noqa: F811
+    return sum("sender" in machine.nodes() for machine in job.machines)
+
+
+@pytest.mark.parametrize(("transport", "senders"), [(PEERS, 20), (RELAY, 16)], ids=["peers", "relay"])
+def test_they_read_the_store_once_and_keep_their_shares(job, transport, senders):  # noqa: F811
+    job.use_shards("tar", [0.5, 1, 1.5] * 30)
+    for epoch, hosts in enumerate([HOSTS, HOSTS[0] + HOSTS[:0:-1]]):
+        job.launch("--job", "j", *transport, hosts=hosts)
+        job.train(epoch)
+        assert count_senders(job) == senders
+        finish(job.machines)
+    assert job.store.bytes <= 1.05 * job.bytes
+
+
+@pytest.mark.parametrize("ending", ["tar", "parquet"])
+def test_one_that_is_lost_while_it_indexes_adds_only_its_share(job, ending):  # noqa: F811
+    def hold(request, size):
+        if size > 1 and is_from("k", request):
+            is_reading.set()
+            is_lost.wait(PATIENCE_S)
+        return 0
+
+    job.use_shards(ending, [0.5, 1, 1.5] * 30)
+    is_reading, is_lost, job.store.delay = threading.Event(), threading.Event(), hold
+    elastic = {"PET_RDZV_CONF": "last_call_timeout=30"}
+    job.machines = [job.start(host, rank, "19:20", **elastic) for rank, host in enumerate(HOSTS)]
+    wait_until(is_reading.is_set, "it reads")
+    job.machines.pop(HOSTS.index("k")).cut_power()
+    is_lost.set()
+    job.train(0, 1)
+    assert count_senders(job) == len(HOSTS) - 1
+    finish(job.machines)
+    assert job.store.bytes <= (1.05 + 1 / len(HOSTS)) * job.bytes
