@@ -68,6 +68,8 @@ def test_the_judge_sees_a_stall_at_any_time_but_for_what_a_pause_explains():
     events = [{"kind": "step", "group": "g", "t": t} for t in (1, 61, 101)]
     faults = [(0, "launch"), (70, "pause:30 h1")]
     assert list(judge.standstills(events, faults)) == [(60, "launch"), (10, "pause:30 h1")]
+    faults = [(0, "launch"), (1, "cut_a_master:20 h1")]
+    assert [seconds for seconds, _ in judge.standstills(events, faults)] == [20, 40]
 
 
 @pytest.mark.slow

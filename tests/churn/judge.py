@@ -86,7 +86,7 @@ def standstills(events: list[Event], faults: list[tuple[float, str]]) -> Iterato
     """
     spans = []
     for at, name in faults:
-        if found := re.match(r"(cut|pause):([\d.]+)", name):
+        if found := re.match(r"(cut|pause)(?:_a_master)?:([\d.]+)", name):
             spans.append((at, at + float(found[2]) * (2 if found[1] == "cut" else 1)))
     for before, step in pairwise(event for event in events if event["kind"] == "step"):
         is_displaced = any(before["t"] <= at < step["t"] for at, name in faults if "displace" in name)

@@ -260,6 +260,8 @@ class Job:
         index = ["index", *(self.sources or [self.root / "corpus"]), *self.selection, *self.row_flags]
         sh(self.program("operator"), *index, *lists)
         self.curator = Curator(self, corpus) if settings["changes"] else None
+        if self.curator:
+            shutil.copytree(self.root / "corpus", self.root / "first-corpus")
         self.note(
             "job",
             settings=settings,
@@ -313,7 +315,9 @@ class Job:
         s, folder = self.settings, self.folder(host) if name == NAME else self.root / f"{name}-{host}"
         if host == "etcd":
             return etcd_argv(folder)
-        corpus = [*(self.sources or ["--corpus", self.root / "corpus"]), *self.selection]
+        # Another job lacks this one's drops, and so needs the files that have been deleted since.
+        files = self.root / ("first-corpus" if name != NAME and self.curator else "corpus")
+        corpus = [*(views.sources(files, s) or ["--corpus", files]), *self.selection]
         if s["bad_rows"]:
             # The manifest records the rows, so a node may start with or without the flag.
             corpus += self.row_flags * self.rng.randrange(2) + ["--staging", folder] * (host[0] == "s")
