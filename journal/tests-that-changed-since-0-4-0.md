@@ -158,7 +158,13 @@ After the same changes of timing, [all four seeds](#four-seeds-that-still-fail) 
 `limits::read_on_after_an_addition_is_back` takes the steps of seed 513480001326, and ends in the same breach: "w2 took its slice away before all its ranks had asked for another". Its trainer is paused from the release until after the restarts, and is not told that the release is overruled.
 The ignored test is now `a_worker_serves_its_trainers_slice_after_the_ledger_and_disks_have_gone_back`. A passing test pins the breach's words, and shows that the trainer reads its slice if the ledger is not restored.
 
-**What no test shows now.** The causes of the other three seeds: two lines of history with the same release and other drops, a judge that compares the ballots of two runs, and one that counts a master as heard because it once had another run. About 12,000 neighbouring seeds all passed.
+**The other three** had no test for a while, and about 12,000 neighbouring seeds all passed. Each now has a script in `limits.rs`, which ended in that seed's kind of breach before any judge was changed.
+
+| seed | script | outcome |
+|---|---|---|
+| 513460000976 | `read_on_in_another_line` | The worker rightly refuses a lease on the same release with other drops. That is the known issue above. A test pins the breach, and shows that the trainer reads on if neither line has a drop. |
+| 14220004392 | `give_up_a_second_run` | The judge was wrong. `judge/master.rs` now passes over an unfinished founding of another run, which a worker may give up. **Looser by that case.** A first script failed to show it, since a worker keeps a founding that it knows as committed. |
+| 13470005009 | `split_from_a_master_that_had_another_run` | The judge was wrong. `judge/votes.rs` now goes by the run that a master had last reported when the ballot was proposed. That is **stricter** on every quorum, since an old report no longer stands for a vote. It excuses a forced fork from such a master, as from any other that was not heard. |
 
 ## Races found by reading
 
@@ -240,4 +246,4 @@ Three tests there that have no fault still allow one read-ahead for a sender tha
 ## A deleted copy that was still open
 
 `test_copies_that_are_damaged_or_lost_at_their_holder_are_made_again` failed once in CI, and one of 64 runs side by side hung too. Both of its later epochs had ended within 150 ms, and a sender keeps a copy open for 200 ms.
-So the deleted copy was served, with the right bytes, and never missed. The test now waits until the sender has closed it. Its faults and assertions are the same. No reviewer has checked this change.
+So the deleted copy was served, with the right bytes, and never missed. The test now waits until the sender has closed it. Its faults and assertions are the same. A reviewer has since read the change, and found the test as strict.

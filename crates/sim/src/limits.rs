@@ -1,16 +1,19 @@
 //! Scripted jobs that go past the fault model's limits, where no rule can keep a promise. Each takes the one step that
 //! passes the limit only if it is told to, so that a test can show that the breach comes from that step.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use reshuffle_marks::Marks;
+use reshuffle_master::Saved;
 use reshuffle_plan::{SampleId, SchemeKind, grid::CorpusChange};
-use reshuffle_wire::control::ToMaster;
+use reshuffle_store::Snapshot;
+use reshuffle_wire::{control::ToMaster, record::RecordLabel};
 use reshuffle_worker::WorkerRecord;
 
 use crate::{
     corpus::MemoryCorpus,
     judge::{Verdict, ensure},
+    launcher::Launcher,
     network::Host,
     processes::RESTART_AFTER,
     random::Random,
@@ -197,6 +200,99 @@ fn epoch_after_an_addition(is_ledger_restored: bool, slow_trainer: Option<Host>)
     Ok(world)
 }
 
+/// The whole job is put back to its first epoch, and makes the same second release again. A trainer is handed that
+/// slice, and reads it only once the job has been put forward to the second release that it made first.
+///
+/// Only if that line of history had dropped a sample is its slice another.
+pub fn read_on_in_another_line(has_dropped: bool) -> Verdict {
+    let mut scenario = job_of_three();
+    scenario.spec = scenario.spec.with_readers(3);
+    scenario.spec.scheme = SchemeKind::Grid;
+    let mut world = World::new(scenario, 0, Trace::default()).rest_after_a_release()?;
+    let (trainer, first_epoch) = (Host::Trainer(2, 0), world.back_up());
+    let first_release = world.launcher.borrow().release.clone();
+    if has_dropped {
+        let all_but_few = (0..20).map(SampleId).collect();
+        world.request(Host::Master(0), ToMaster::ChangeCorpus(CorpusChange::Drop(all_but_few).into()));
+    }
+    world.run_for(A_WHILE)?;
+    world.release_once_more()?;
+    world.run_for(A_WHILE)?;
+    let first_line = world.back_up();
+
+    world.restore(&first_epoch, 0..3)?;
+    (0..3).for_each(|worker| world.stop(Host::Trainer(worker, 0), RESTART_AFTER, true));
+    *world.launcher.borrow_mut() = Launcher::new(&world.scenario, false, Random::new(0, "limits"));
+    world.release_once_more()?;
+    ensure!(world.launcher.borrow().release == first_release, "script: the job has not gone back");
+    world.run_for(A_WHILE)?;
+    world.release_once_more()?;
+    world.pause(trainer, world.now + FOR_GOOD);
+    world.run_for(A_WHILE)?;
+
+    world.restore(&first_line, 0..3)?;
+    world.run_for(A_WHILE)?;
+    world.resume(trainer);
+    world.run_for(A_WHILE)?;
+    ensure!(world.all_have_read(), "script: the trainer has not read its slice");
+    Ok(())
+}
+
+/// Every copy of the job is lost, and it is founded again, but releases nothing. The ledger and two disks of the first
+/// run are then put back, and the third worker gives up the second, whose ballots are the higher.
+pub fn give_up_a_second_run() -> Verdict {
+    let mut world = World::new(job_of_three(), 0, Trace::default()).rest_after_a_release()?;
+    let (master, first_run) = (Host::Master(0), world.back_up());
+    (0..3).for_each(|worker| world.stop(Host::Trainer(worker, 0), FOR_GOOD, true));
+    world.restore(&Backup::default(), 0..3)?;
+    world.run_for(A_WHILE)?;
+    world.request(master, ToMaster::Init);
+    world.run_for(A_WHILE)?;
+    let held = |world: &World, worker: usize| {
+        WorkerRecord::read(&world.folders[worker].disk).ok()??.holder.record().map(RecordLabel::of)
+    };
+    let second_run = held(&world, 0).ok_or("script: the job was not founded again")?.run;
+    world.stop(master, RESTART_AFTER, true);
+    let has_voted = |world: &World| held(world, 0).is_some_and(|it| it.is_unfinished_founding());
+    ensure!(world.run_until(world.now + A_WHILE, has_voted)?, "script: w0 has saved no proposal");
+
+    world.stop(Host::Worker(0), A_WHILE, true);
+    world.restore(&first_run, 1..3)?;
+    world.run_for(4 * A_WHILE)?;
+    let [own, other] = [0, 1].map(|worker| held(&world, worker).map(|it| it.run));
+    ensure!(own != Some(second_run) && own == other, "script: w0 has kept the second run");
+    Ok(())
+}
+
+/// Two masters found the job, and the one that has lost is emptied and takes the other's record. A partition then leaves
+/// the winner with one worker of three. Returns whether the history has forked.
+///
+/// Only `--force` lets the winner go on. That the other once had another run does not stand for its vote.
+pub fn split_from_a_master_that_had_another_run(is_forced: bool) -> Result<bool, String> {
+    let scenario = Scenario { masters: 2, shares_a_ledger: false, evict_after: FOR_GOOD, ..job_of_three() };
+    let mut world = World::new(scenario, 0, Trace::default());
+    let (loser, winner) = world.lose_a_race_to_found()?;
+    world.lose_record(loser, false, RESTART_AFTER);
+    world.run_for(A_WHILE)?;
+    world.release_once_more()?;
+    world.run_for(A_WHILE)?;
+
+    world.cut_off(&[winner, Host::Worker(1)], FOR_GOOD);
+    world.run_for(A_WHILE)?;
+    if is_forced {
+        world.force(winner);
+    }
+    world.run_for(2 * A_WHILE)?;
+    Ok(world.judge.history.is_lost())
+}
+
+/// The only ledger and the disks of three workers. The default is blank.
+#[derive(Default)]
+struct Backup {
+    ledger: Option<Saved>,
+    disks: [Snapshot; 3],
+}
+
 /// A named job with one rank on each worker, and no fault but those of the script.
 pub(crate) fn job_of_three() -> Scenario {
     let mut scenario =
@@ -215,6 +311,28 @@ impl World {
         let is_read = self.run_until(self.now + A_WHILE, Self::all_have_read)?;
         ensure!(is_released && is_read, "script: the first epoch was not read");
         Ok(self)
+    }
+
+    /// Returns as soon as the launcher has heard of the release.
+    fn release_once_more(&mut self) -> Verdict {
+        let releases = self.releases();
+        self.launcher.borrow_mut().resting = false;
+        let is_released = self.run_until(self.now + 2 * A_WHILE, |world| world.releases() > releases)?;
+        self.launcher.borrow_mut().resting = true;
+        ensure!(is_released, "script: no epoch was released");
+        Ok(())
+    }
+
+    fn back_up(&mut self) -> Backup {
+        let disks = [0, 1, 2].map(|worker| self.folders[worker].disk.snapshot());
+        Backup { ledger: self.ledger_store(Host::Master(0)).saved.clone(), disks }
+    }
+
+    /// Puts back the ledger, and the disks of these workers.
+    fn restore(&mut self, backup: &Backup, mut workers: Range<usize>) -> Verdict {
+        self.ledger_store(Host::Master(0)).backups = Vec::from_iter(backup.ledger.clone());
+        self.lose_record(Host::Master(0), true, RESTART_AFTER);
+        workers.try_for_each(|worker| self.swap_disk(worker, &backup.disks[worker], RESTART_AFTER))
     }
 
     /// The master of two that does not lead.

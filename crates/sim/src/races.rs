@@ -67,21 +67,8 @@ pub fn wipe_a_worker_beside_a_lost_founding(seed: u64) -> Result<Marks, String> 
     let mut scenario = Scenario { masters: 2, shares_a_ledger: false, members: 1, ..job_of_three() };
     scenario.workers.truncate(1);
     let mut world = World::new(scenario, seed, Trace::default());
-    world.launcher.borrow_mut().restless = false;
-    let founder = |world: &World| world.ledger_stores.iter().position(|store| store.record().is_some());
-    world.wait_for("a founding is saved", |world| founder(world).is_some())?;
-    let first = founder(&world).ok_or("script: no ledger has a record")?;
-    let (loser, winner) = (Host::Master(first), Host::Master(1 - first));
-    let founding = world.ledger_store(loser).record().map(RecordLabel::of);
-    ensure!(founding.is_some_and(|it| it.is_unfinished_founding()), "script: the founding is complete");
-
-    world.stop(loser, 4 * A_WHILE, true);
-    world.run_for(A_WHILE)?;
-    world.request(winner, ToMaster::Init);
-    world.wait_for("the other master releases an epoch", |world| world.releases() > 0)?;
-    world.launcher.borrow_mut().resting = true;
+    let (_, winner) = world.lose_a_race_to_found()?;
     let run = world.ledger_store(winner).record().map(|it| it.run);
-    world.run_for(4 * A_WHILE)?;
 
     reshuffle_marks::take();
     world.swap_disk(0, &Default::default(), RESTART_AFTER)?;
@@ -98,6 +85,26 @@ pub fn wipe_a_worker_beside_a_lost_founding(seed: u64) -> Result<Marks, String> 
 }
 
 impl World {
+    /// One master stops with an uncommitted founding, the other founds the job and releases an epoch, and the first
+    /// comes back. Returns both, in that order.
+    pub(crate) fn lose_a_race_to_found(&mut self) -> Result<(Host, Host), String> {
+        self.launcher.borrow_mut().restless = false;
+        let founder = |world: &World| world.ledger_stores.iter().position(|store| store.record().is_some());
+        self.wait_for("a founding is saved", |world| founder(world).is_some())?;
+        let first = founder(self).ok_or("script: no ledger has a record")?;
+        let (loser, winner) = (Host::Master(first), Host::Master(1 - first));
+        let founding = self.ledger_store(loser).record().map(RecordLabel::of);
+        ensure!(founding.is_some_and(|it| it.is_unfinished_founding()), "script: the founding is complete");
+
+        self.stop(loser, 4 * A_WHILE, true);
+        self.run_for(A_WHILE)?;
+        self.request(winner, ToMaster::Init);
+        self.wait_for("the other master releases an epoch", |world| world.releases() > 0)?;
+        self.launcher.borrow_mut().resting = true;
+        self.run_for(4 * A_WHILE)?;
+        Ok((loser, winner))
+    }
+
     fn wait_for(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Verdict {
         let is_done = self.run_until(self.now + 2 * A_WHILE, done)?;
         ensure!(is_done, "script: waited in vain until {what}");

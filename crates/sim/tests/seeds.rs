@@ -307,3 +307,21 @@ fn a_worker_refuses_a_slice_after_an_addition_is_back_only_if_the_ledger_was_res
 fn a_worker_serves_its_trainers_slice_after_the_ledger_and_disks_have_gone_back() {
     assert_eq!(limits::read_on_after_an_addition_is_back(true), Ok(()));
 }
+
+#[test]
+fn a_worker_refuses_a_slice_of_another_line_of_history_only_if_that_has_other_drops() {
+    assert_eq!(limits::read_on_in_another_line(false), Ok(()));
+    let breach = limits::read_on_in_another_line(true).unwrap_err();
+    assert_eq!(breach, "barrier: w2 took its slice away before all its ranks had asked for another");
+}
+
+#[test]
+fn a_worker_gives_up_a_second_run_that_has_decided_nothing() {
+    assert_eq!(limits::give_up_a_second_run(), Ok(()));
+}
+
+#[test]
+fn only_force_splits_a_job_from_a_master_that_once_had_another_run() {
+    assert_eq!(limits::split_from_a_master_that_had_another_run(false), Ok(false));
+    assert_eq!(limits::split_from_a_master_that_had_another_run(true), Ok(true));
+}

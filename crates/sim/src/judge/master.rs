@@ -128,7 +128,9 @@ impl MasterWatch {
         self.check_filling(from.host, term, record, is_filling)?;
         let (talk, worker) = (self.conversations.entry(from).or_default(), from.peer);
         // A worker that holds a proposal knows of the committed record that it follows.
-        let known = talk.remembered.as_ref().and_then(|label| match label.is_committed {
+        // A founding of another run, in which nothing is decided, gives way whatever its number.
+        let binds = |label: &&RecordLabel| label.run == record.run || !label.is_unfinished_founding();
+        let known = talk.remembered.as_ref().filter(binds).and_then(|label| match label.is_committed {
             true => Some(label.number),
             false => Some(records.line(label.number).skip(1).find(|it| it.is_committed)?.record.number),
         });

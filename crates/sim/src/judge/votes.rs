@@ -19,14 +19,16 @@ struct Answers {
     saved: BTreeSet<End>,
     /// The record of that run in the master's own ledger, as it promised.
     own_record: Option<BallotNumber>,
+    /// The masters that held another run as it was proposed.
+    foreign: Vec<Host>,
 }
 
 #[derive(Default)]
 pub struct Votes {
     /// How many masters have ledgers beside this one's.
     other_ledgers: usize,
-    /// The runs that those have said they hold.
-    runs_held: BTreeSet<(Host, RunId)>,
+    /// The run that each of those has last said it holds.
+    runs_held: BTreeMap<Host, RunId>,
     /// As each last said.
     have_quorums: BTreeMap<Host, bool>,
     /// By the master's end, as each hello said.
@@ -52,7 +54,7 @@ impl Votes {
 
     /// Whether every other master has said that it has no quorum, or is of another run. With etcd, none need say so.
     pub fn has_no_rival(&self, run: RunId) -> bool {
-        let is_foreign = |ledger: &Host| self.runs_held.iter().any(|it| it.0 == *ledger && it.1 != run);
+        let is_foreign = |ledger: &Host| self.runs_held.get(ledger).is_some_and(|&held| held != run);
         self.have_quorums.iter().filter(|&(ledger, has)| !has || is_foreign(ledger)).count()
             >= self.other_ledgers
     }
@@ -100,7 +102,9 @@ impl Votes {
             "ballot: {master} proposes before its own ledger has promised"
         );
         let own = self.durable.record.as_ref().filter(|label| label.run == proposal.run);
-        self.ballots.entry(proposal.number).or_default().own_record = own.map(|label| label.number);
+        let answers = self.ballots.entry(proposal.number).or_default();
+        answers.own_record = own.map(|label| label.number);
+        answers.foreign = self.runs_held.iter().filter(|it| *it.1 != proposal.run).map(|it| *it.0).collect();
         Ok(())
     }
 
@@ -131,7 +135,7 @@ impl Votes {
         proposal: BallotNumber,
         base: Option<BallotNumber>,
     ) -> Result<&BTreeSet<End>, String> {
-        let Answers { promised, offered, saved, own_record } = &self.ballots[&proposal];
+        let Answers { promised, offered, saved, own_record, .. } = &self.ballots[&proposal];
         ensure!(
             saved == offered && self.has_saved(proposal),
             "ballot: {proposal:?} is committed before all that answered have saved it"
@@ -143,8 +147,8 @@ impl Votes {
 
     /// Those that have promised, and the masters that have excused themselves for holding another run.
     pub fn answerers(&self, proposal: &JobRecord) -> impl Iterator<Item = Host> {
-        let foreign = self.runs_held.iter().filter(|it| it.1 != proposal.run).map(|it| it.0);
-        self.ballots[&proposal.number].promised.keys().map(|end| end.peer).chain(foreign)
+        let answers = &self.ballots[&proposal.number];
+        answers.promised.keys().map(|end| end.peer).chain(answers.foreign.iter().copied())
     }
 
     /// Of those that have promised, the ones that count.
@@ -152,8 +156,7 @@ impl Votes {
         let answers = &self.ballots[&proposal.number];
         let (mut turnout, mut ledgers) = (Turnout::default(), BTreeMap::new());
         // A master that holds another run saves nothing of this one. Under etcd its copy is no ledger.
-        let foreign = self.runs_held.iter().filter(|it| it.1 != proposal.run && self.other_ledgers > 0);
-        ledgers.extend(foreign.map(|it| (it.0, false)));
+        ledgers.extend(answers.foreign.iter().filter(|_| self.other_ledgers > 0).map(|&it| (it, false)));
         for (end, record) in answers.promised.iter().filter(|(end, _)| counts(end)) {
             match self.workers.get(end) {
                 Some((name, seat)) if proposal.voters.get(name).is_some_and(|listed| listed != seat) => {}
