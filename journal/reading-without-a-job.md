@@ -56,6 +56,9 @@ Sending a page of keys as one field, and not one field each, took the list of al
 `show` printed one step of 1,024 samples in 13 to 21 ms at every size, and a whole epoch of 3 million in 13 s. These corpora have one source; a mixture's order costs time for every step of the epoch, and was not timed.
 `Dataset(corpus=...)` gave its first sample after 0.6 s on 30,000 rows, 3.4 s on 300,000, and 1.8 s on 60,000 samples in tar shards.
 
+A tester waited 17 s on 3 million rows, and we looked for one slow step. There is none. On 3 million rows of 70 bytes, an optimized build spent 11 s of CPU on indexing, 15 to 19 s in the sender and 17 to 19 s in the worker (two runs of `reshuffle bench` with one worker, on a busy machine).
+No function had over 4.3% of the profile. The private job is a whole job, at about 15 µs of CPU a row, so nothing was changed. `reshuffle.open` is the way to look at a large corpus.
+
 ## Which scheme `show` means
 
 The order depends on the scheme, whose default follows the transport, and `run` and `up` have different default transports. So the same flags are two jobs. `show` takes `run`'s default,
