@@ -68,7 +68,22 @@ We had expected presigned URLs to need it, but a URL with a query has never been
 - A private job told its user to download a manifest from its URL, which left the takedowns behind. It now names the files beside it.
 
 
-A launch with no `--manifest` used to erase the record's. It now looks there once first, and is refused if the job has takedowns. If that place is gone or does not answer, it goes on, as it did before.
+The check of promises found two more ways past such keys. A takedown that was killed before its witness left a gap, behind which they saw no later one, so each now writes the missing witnesses first. And with no `made-0` they never asked for a witness at all.
+
+## A launch that leaves its manifest
+
+A launch with no `--manifest` used to erase the record's. The first fix looked there once, and went on if that place did not answer. The check of promises pointed out that an outage is just when a user drops the flag, and the place was then forgotten for good. A mistyped URL or a bare copy was not checked at all.
+
+Now any master whose `--manifest` is not the record's looks at the record's first, and all that is down there must be down at its own.
+
+| the former place | then |
+|---|---|
+| has a takedown that the new one lacks | Refused. To take it into the record instead would leave it unknown to new machines |
+| does not answer, or denies the keys | `run` and `up` refuse, and a master by hand waits, unless `RESHUFFLE_NO_TAKEDOWNS=1` |
+| is a path with no manifest, and the line has none | The same. It may be a mount point |
+| is a path with no manifest, and the line has another | It goes on. That is how every move looks, and the manual says to bring the files along. An unmounted share together with a bare copy passes for one |
+
+A master by hand whose workers have run throughout does not look there, so a failover needs no store.
 
 ## The look before a release
 
@@ -92,6 +107,8 @@ Left alone, a master would write each takedown into the job's own change files t
   All lists now go by one rule, and a view's words go through its sort, so they take no memory. To allow only a source's name after a tab would have been simpler, but block lists have reasons there.
   Under `--ignore-unknown-keys`, a key with a space or a second CR after it counted as unknown, and was trained on. That is refused too.
 - Uniting drops sorted all earlier ids for each new one, which is quadratic in the number of takedowns. It builds one hash set now.
+
+A script saved two lists in 60 other ways, for each of `--block`, `--select` and `takedown`. None was misread without a word. Under `--ignore-unknown-keys`, a key in another case or Unicode form is still ignored, with the warning that names it.
 
 ## Times
 

@@ -160,22 +160,46 @@ def test_it_binds_what_a_job_has_added_or_adds_later(up, folder, samples, path, 
     assert dict(read(up(1, *flags, "--manifest", replaced, corpus=folder), 2)) == left
 
 
+def refused_launch(tmp_path, *flags):
+    done = command("run", *flags, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 1)
+    assert (done.returncode != 0, done.stdout) == (True, "")
+    return done.stderr
+
+
 def test_a_job_cannot_leave_its_takedowns_by_leaving_out_the_manifest(
     tmp_path, folder, samples, path, take_down
 ):
     flags, keys = ["--corpus", folder, "--job", "ours", "--readers", 2], list(samples)
     launch(tmp_path, [0], *flags, "--manifest", path, machines=1)
     take_down(path, keys[:2])
-    done = command("run", *flags, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 0)
-    assert (done.returncode != 0, done.stdout, f"give --manifest {path}" in done.stderr) == (True, "", True)
+    assert f"give --manifest {path}" in refused_launch(tmp_path, *flags)
     assert set(launch(tmp_path, [1], *flags, "--manifest", path, machines=1)[0][0][0]) == set(keys[2:])
 
 
-def test_a_job_may_leave_a_manifest_that_is_gone(tmp_path, folder, samples, path):
+def test_a_job_leaves_a_manifest_that_is_gone_once_we_are_told(tmp_path, folder, samples, path, monkeypatch):
     flags = ["--corpus", folder, "--job", "ours", "--readers", 2]
     launch(tmp_path, [0], *flags, "--manifest", path, machines=1)
     path.unlink()
-    assert set(launch(tmp_path, [1], *flags, machines=1)[0][0][0]) == set(samples)
+    assert "RESHUFFLE_NO_TAKEDOWNS=1" in refused_launch(tmp_path, *flags)
+    with monkeypatch.context() as once:
+        once.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+        assert set(launch(tmp_path, [1], *flags, machines=1)[0][0][0]) == set(samples)
+    assert set(launch(tmp_path, [2], *flags, machines=1)[0][0][0]) == set(samples)
+
+
+def test_a_job_takes_another_manifest_only_with_its_takedowns(
+    tmp_path, store, folder, samples, path, url, take_down
+):
+    flags, keys = ["--corpus", folder, "--job", "ours", "--readers", 2], list(samples)
+    launch(tmp_path, [0], *flags, "--manifest", url, machines=1)
+    take_down(url, keys[:2])
+    copy = shutil.copy(path, path.with_name("copy"))
+    store.interfere = lambda _request: (403, b"")
+    assert f"had --manifest {url}" in refused_launch(tmp_path, *flags, "--manifest", copy)
+    store.interfere = lambda _request: None
+    assert f"give --manifest {url}" in refused_launch(tmp_path, *flags, "--manifest", copy)
+    shutil.copy(f"{path}.takedown-1", f"{copy}.takedown-1")
+    assert set(launch(tmp_path, [1], *flags, "--manifest", copy, machines=1)[0][0][0]) == set(keys[2:])
 
 
 def allow(store, *stems):
@@ -199,6 +223,18 @@ def test_keys_that_see_only_the_change_files_learn_that_they_miss_one(
         reshuffle.open(folder, url)
     flags = ["--corpus", folder, "--manifest", url, "--dir", tmp_path / "run"]
     assert "let these keys read" in refusal("run", *flags, "--", "true")
+
+
+def test_a_witness_shows_a_takedown_though_an_earlier_one_was_killed_before_its_own(
+    store, folder, samples, url, take_down, monkeypatch
+):
+    take_down(url, list(samples)[:1])
+    (store.root / "job.made-taken-1").unlink()
+    take_down(url, list(samples)[1:2])
+    allow(store, "made-")
+    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+    with pytest.raises(reshuffle.Error, match=r"takedown-1.*let these keys read"):
+        reshuffle.open(folder, url)
 
 
 def test_keys_for_the_manifest_alone_open_no_sample_that_is_taken_down(
@@ -248,11 +284,11 @@ def test_keys_that_may_list_go_by_the_listing(up, store, folder, samples, path, 
         assert visible(folder, "az://kept/job") == keys_of(job, 0) == keys_of(job, 1) == set(samples)
         take_down(path, list(samples)[:1])
         monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
-        with pytest.raises(reshuffle.Error, match="may list, but not read"):
+        with pytest.raises(reshuffle.Error, match="keys may not read"):
             reshuffle.open(folder, "az://kept/job")
         with pytest.raises(reshuffle.Timeout):
             job.connect("w0").epoch(2, 1)
-        wait_until(lambda: "may list, but not read" in job.command("status"), "status says why")
+        wait_until(lambda: "keys may not read" in job.command("status"), "status says why")
 
 
 @pytest.mark.parametrize("missing", ["not found", "denied"])

@@ -3,7 +3,7 @@
 //! A release waits for a look that began after every member had asked for it, so it has each takedown that was
 //! confirmed before then. It does not wait long for a store that is down.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use reshuffle_agreement::Quorum;
 use reshuffle_node::{Outbox, Time, machine::ms};
@@ -31,6 +31,8 @@ const LOOK_HOLDS_FOR: Duration = ms(30_000);
 pub struct Look {
     /// The manifest beside which they lie.
     pub place: String,
+    /// Present if that place is the record's, and no longer this master's.
+    pub departure: Option<Departure>,
     /// The manifest that the user has given, if that place has only a copy. The shell fills it in.
     pub original: Option<String>,
     /// The digest of the job's manifest or view.
@@ -43,6 +45,13 @@ pub struct Look {
     pub is_thorough: bool,
     /// Rises with each look.
     number: u64,
+}
+
+/// How a master's `--manifest` differs from the one in the job's record.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Departure {
+    ToAnotherPlace,
+    ToNone,
 }
 
 /// How far a look has come that has found a new takedown.
@@ -80,6 +89,8 @@ pub struct TakedownWatch {
     /// The last look that has succeeded, and when it ended.
     known: Option<(Time, Look)>,
     failure: Option<LookFailure>,
+    /// The record's place, once a master that has left it has looked there, and the samples that are down there.
+    former: Option<(String, SampleSet)>,
     /// A ballot that founds, launches or recovers the job waits for a look.
     is_awaited: bool,
     /// Why this job must end.
@@ -104,6 +115,10 @@ impl Master {
     /// What is to be looked for now. Each outcome must be given to [`Self::finish_look`].
     pub fn next_look(&mut self, now: Time) -> Option<Look> {
         let (place, corpus) = (self.place_of_takedowns()?.to_owned(), self.spec()?.corpus);
+        let departure = self.unread_former_home().map(|_| match self.place_of_the_manifest() {
+            Some(_) => Departure::ToAnotherPlace,
+            None => Departure::ToNone,
+        });
         let watch = &mut self.watch;
         let must_pause =
             watch.failure.is_some() && now < watch.ended.1 + PAUSE_AFTER_A_FAILURE && watch.asked.is_none();
@@ -120,6 +135,7 @@ impl Master {
         let (is_thorough, number) = (!is_urgent || watch.is_awaited, watch.looks_begun);
         Some(Look {
             place,
+            departure,
             original: None,
             corpus,
             additions: self.known_additions().into(),
@@ -149,31 +165,62 @@ impl Master {
         }
         let drops = match outcome {
             Ok(drops) => drops,
+            // A line of `run` or `up` has somebody at hand to correct it.
+            Err(LookFailure::Unreachable(cause) | LookFailure::Unusable(cause))
+                if look.departure.is_some() && self.moves_the_home() =>
+            {
+                let line = format!(
+                    "this job had --manifest {}, whose takedowns cannot be read: {cause}",
+                    look.place
+                );
+                self.watch.refusal = Some(line);
+                return;
+            }
             Err(failure) => return self.note_failed_look(now, failure),
         };
         if self.watch.failure.take().is_some() {
             self.director.note(now, "the takedowns can be read again".into());
         }
+        let down = self.spec().map(|spec| SampleSet::union(&drops.in_job(spec))).unwrap_or_default();
+        if let Some(departure) = look.departure {
+            self.watch.former = Some((look.place, down));
+            if departure == Departure::ToNone {
+                self.refuse_to_leave_takedowns(&SampleSet::default());
+            }
+            return;
+        }
+        self.refuse_to_leave_takedowns(&down);
         let count = SampleSet::union(&drops.first).len();
         if self.spec().is_some_and(|it| it.grid.is_none() && it.corpus == look.corpus) && count > 0 {
             self.watch.refusal = Some(needs_readers(count, look.original.as_ref().unwrap_or(&look.place)));
-        } else if self.leaves_its_manifest() && !drops.is_empty() {
-            self.watch.refusal = Some(format!(
-                "samples of this job are taken down from {0}, and this launch would not heed that; give --manifest {0}",
-                look.place
-            ));
         }
         self.council.take_takedowns(look.corpus, drops);
         self.watch.known = Some((now, look));
     }
 
-    /// A launch with no `--manifest` looks once more where the record has one.
-    fn place_of_takedowns(&self) -> Option<&str> {
-        self.place_of_the_manifest().or(self.recorded_home())
+    /// Ends the job unless all that is down at its former place is among the samples that are down at this master's.
+    fn refuse_to_leave_takedowns(&mut self, down: &SampleSet) {
+        let Some((former, theirs)) = &mut self.watch.former else { return };
+        if mem::take(theirs).iter().any(|&id| !down.has(id)) {
+            self.watch.refusal = Some(format!(
+                "samples of this job are taken down from {former}, and this launch would not heed that; give --manifest \
+                 {former} or, if the manifest has moved, bring the files beside it along"
+            ));
+        }
     }
 
-    fn leaves_its_manifest(&self) -> bool {
-        self.place_of_the_manifest().is_none() && self.recorded_home().is_some()
+    /// A master that has another `--manifest` than the record, or none, first looks once more at the record's.
+    fn place_of_takedowns(&self) -> Option<&str> {
+        self.unread_former_home().or(self.place_of_the_manifest())
+    }
+
+    fn unread_former_home(&self) -> Option<&str> {
+        self.former_home().filter(|&home| self.watch.former.as_ref().is_none_or(|it| it.0 != home))
+    }
+
+    fn former_home(&self) -> Option<&str> {
+        self.recorded_home()
+            .filter(|&it| !self.council.is_leading() && self.place_of_the_manifest() != Some(it))
     }
 
     /// Those of the record, and any that it is about to take in.
@@ -241,13 +288,9 @@ impl Master {
     /// older than a takedown, so a job that has not been running needs them before it hands anything out.
     pub(crate) fn knows_the_takedowns(&mut self, now: Time, quorum: Quorum) -> bool {
         let is_fresh = self.takedowns_known_at().is_some_and(|at| now < at + LOOK_HOLDS_FOR);
-        // A job that leaves its manifest may do so because that place is gone.
-        let does_without =
-            self.leaves_its_manifest() && matches!(self.watch.failure, Some(LookFailure::Unreachable(_)));
-        let knows = self.place_of_takedowns().is_none()
-            || self.has_missed_no_change(quorum)
-                && (self.council.is_leading() || !self.leaves_its_manifest())
-            || (is_fresh || does_without) && self.watch.refusal.is_none();
+        let leaves_its_home = self.moves_the_home() && self.former_home().is_some();
+        let knows = self.has_missed_no_change(quorum) && !leaves_its_home
+            || (is_fresh || self.place_of_takedowns().is_none()) && self.watch.refusal.is_none();
         self.watch.is_awaited = !knows;
         if !knows && self.watch.urgent.is_none() {
             self.watch.wanted = self.watch.looks_begun + 1;

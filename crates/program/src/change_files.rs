@@ -155,13 +155,16 @@ impl<E: Kind> ChangeFiles<E> {
         trial.is_written_only_once(PLACEHOLDER).with_context(|| format!("cannot write {trial}"))
     }
 
-    /// Notes that there are as many files as have been read.
+    /// Notes that there are as many files as have been read. It first writes the witnesses of writers that were killed,
+    /// since a reader that may see only witnesses looks no further than the first that is missing.
     pub fn attest(&self) -> Result<()> {
-        if self.entries.is_empty() || self.is_attested(self.entries.len())? {
-            return Ok(());
+        let mut attested = self.entries.len();
+        while attested > 0 && !self.is_attested(attested)? {
+            attested -= 1;
         }
-        let witness = self.witness(self.entries.len());
-        witness.create(&mut &PLACEHOLDER[..]).with_context(|| format!("cannot write {witness}"))
+        (attested + 1..=self.entries.len()).map(|number| self.witness(number)).try_for_each(|witness| {
+            witness.create(&mut &PLACEHOLDER[..]).with_context(|| format!("cannot write {witness}"))
+        })
     }
 
     /// Writes the files that have gone since they were read, as far as it can, and forgets them all.
@@ -173,7 +176,7 @@ impl<E: Kind> ChangeFiles<E> {
         }
     }
 
-    fn is_attested(&self, number: usize) -> Result<bool, CorpusError> {
+    pub fn is_attested(&self, number: usize) -> Result<bool, CorpusError> {
         is_served(&self.witness(number))
     }
 

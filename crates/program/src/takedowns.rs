@@ -24,10 +24,11 @@ use crate::{
 pub const MOST_KEYS: usize = 1_000_000;
 /// What they may take in a job's record. Every job must have room for them, also one that keeps its record in etcd.
 const MOST_RECORD_BYTES: usize = 1_000_000;
-/// The variable by which the user says that a manifest has no takedowns. It counts only for keys that cannot tell.
-// It lets a job run on keys for the manifest alone. Off, since such a job misses any takedown. Set it where nobody
-// takes samples down. See "Keys that cannot see" in journal/takedowns.md.
-const NONE_VARIABLE: &str = "RESHUFFLE_NO_TAKEDOWNS";
+/// The variable by which the user says that a manifest has no takedowns. It counts only where nothing else can tell.
+// It lets a job run on keys for the manifest alone, or leave a place that no longer answers. Off, since such a job
+// misses any takedown. Set it where nobody takes samples down.
+// See "Keys that cannot see" in journal/takedowns.md.
+pub const NONE_VARIABLE: &str = "RESHUFFLE_NO_TAKEDOWNS";
 
 pub const BEYOND_THE_CAP: &str = "leave the samples out of a view, with `reshuffle index --block FILE --view NAME`, and begin jobs on that";
 
@@ -97,18 +98,19 @@ impl Takedowns {
             outcome => return outcome,
         };
         let files = self.places.last().expect("a manifest has a place");
-        match is_listed_among_takedowns(&self.home, files.next_number())? {
+        let is_attested = files.is_attested(files.next_number())?;
+        match if is_attested { Some(true) } else { is_listed_among_takedowns(&self.home, files.next_number())? } {
             Some(true) => Err(CorpusError::unusable(
                 files.next_file().to_string(),
-                "is a takedown that these keys may list, but not read",
-                "let them read all files whose names begin with the manifest's",
+                "is a takedown that these keys may not read",
+                "let these keys read all files whose names begin with the manifest's",
             )),
             Some(false) => {
                 self.goes_by_a_listing = true;
                 Ok(())
             }
             None if !self.is_empty() => Err(denial),
-            None if env::var_os(NONE_VARIABLE).is_some_and(|it| it == "1") => Ok(()),
+            None if are_said_to_be_none() => Ok(()),
             None => Err(denial.followed_by(&format!(
                 "If no sample is taken down from this manifest, nor will be, you may set {NONE_VARIABLE}=1 instead"
             ))),
@@ -328,6 +330,10 @@ impl Takedowns {
     fn all(&self) -> Vec<&Takedown> {
         self.places.iter().rev().flat_map(ChangeFiles::entries).map(|it| it.1).collect()
     }
+}
+
+pub fn are_said_to_be_none() -> bool {
+    env::var_os(NONE_VARIABLE).is_some_and(|it| it == "1")
 }
 
 /// Whether a listing shows a takedown with this number or a later one. `None` if the keys may not list.

@@ -11,12 +11,12 @@ use std::{
 };
 
 use reshuffle_corpus::{CorpusError, Manifest};
-use reshuffle_master::{Look, LookFailure, LookStage, Master};
+use reshuffle_master::{Departure, Look, LookFailure, LookStage, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, SampleSet, TakenDrops};
 use reshuffle_program::{
     pinning::{Lookout, ManifestPlace},
-    takedowns::{Takedowns, is_listed_among_takedowns},
+    takedowns::{NONE_VARIABLE, Takedowns, are_said_to_be_none, is_listed_among_takedowns},
 };
 
 /// Only a full reading notices files that have gone, or a gap among them.
@@ -53,7 +53,8 @@ impl TakedownLooks {
                         _ = report.send((look.clone(), outcome));
                         wake();
                     };
-                    tell(Report::End(shared.look(&look, &mut lookout, &|stage| tell(Report::Stage(stage)))));
+                    let outcome = shared.look(&look, &mut lookout, &|stage| tell(Report::Stage(stage)));
+                    tell(Report::End(outcome.or_else(|failure| excuse_a_former_place(&look, failure))));
                 }
             });
             looks
@@ -195,6 +196,22 @@ impl Shared {
         };
         takedowns.drops(&own.or_else(|| place.find_beside(corpus)).ok_or_else(missing)?)
     }
+}
+
+/// A job may leave a place that does not answer if the user says so. A manifest that is now elsewhere and no longer
+/// there has been moved, and the user has been told to bring its files along.
+fn excuse_a_former_place(look: &Look, failure: LookFailure) -> Outcome {
+    let (Some(departure), LookFailure::Unreachable(cause)) = (look.departure, &failure) else {
+        return Err(failure);
+    };
+    let is_gone = || matches!(ManifestPlace::recorded_as(&look.place), Some(it @ ManifestPlace::Path(_)) if it.is_shown_absent());
+    if are_said_to_be_none() || departure == Departure::ToAnotherPlace && is_gone() {
+        return Ok(TakenDrops::default());
+    }
+    Err(LookFailure::Unreachable(format!(
+        "{cause}. If that place is gone for good, and had no takedown that this launch lacks, launch once with \
+         {NONE_VARIABLE}=1"
+    )))
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
