@@ -128,8 +128,8 @@ impl Votes {
         }
     }
 
-    /// Those that have saved a proposal. They must be all that were sent it, and none may have had a later record than
-    /// its base.
+    /// The holders that have saved a proposal. They must be all that were sent it, and none may have had a later
+    /// record than its base.
     pub fn savers(
         &self,
         proposal: BallotNumber,
@@ -145,7 +145,7 @@ impl Votes {
         Ok(saved)
     }
 
-    /// Those that have promised, and the masters that have excused themselves for holding another run.
+    /// The holders that have promised, and the masters that have excused themselves for holding another run.
     pub fn answerers(&self, proposal: &JobRecord) -> impl Iterator<Item = Host> {
         let answers = &self.ballots[&proposal.number];
         answers.promised.keys().map(|end| end.peer).chain(answers.foreign.iter().copied())

@@ -5,7 +5,6 @@ use std::{
         Arc,
         mpsc::{self, Receiver},
     },
-    thread,
     time::{Duration, Instant},
 };
 
@@ -28,7 +27,7 @@ pub struct Indexer {
     /// To found one of these anew could bring dropped samples back.
     changed: Arc<ChangedJobs>,
     state: State,
-    /// Of the last attempt that has ended, if that has failed.
+    /// The error of the last attempt that has ended, if that has failed.
     error: Option<CorpusError>,
 }
 
@@ -90,7 +89,7 @@ impl Indexer {
         let (done, outcome) = mpsc::channel();
         self.state = State::Indexing { began: Instant::now(), outcome };
         let changed = self.changed.clone();
-        thread::spawn(move || {
+        reshuffle_threads::spawn(move || {
             _ = done.send(span.in_scope(|| corpus.index()).map(|it| settings(&it, &job, &changed)))
         });
         Ok(None)
