@@ -130,7 +130,9 @@ def test_run_keeps_such_a_job_until_the_user_gives_it_up(site, name):
     assert "replacing the data of an earlier job" in log
 
 
-def test_a_new_head_takes_an_unnamed_jobs_manifest_from_the_cache_with_no_new_checks(site, tmp_path, monkeypatch):
+def test_a_new_head_takes_an_unnamed_jobs_manifest_from_the_cache_with_no_new_checks(
+    site, tmp_path, monkeypatch
+):
     flags = unpack("0.2.0", "gap", tmp_path)
 
     def exit_codes(hosts, *more):
