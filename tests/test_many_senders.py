@@ -8,6 +8,7 @@ import pytest
 from cluster import PATIENCE_S, wait_until
 from launches import finish
 from test_shares import small_disk  # noqa: F401
+from test_store_lives import read
 from test_store_passes import PEERS, RELAY, is_from, job  # noqa: F401
 
 pytestmark = [pytest.mark.root, pytest.mark.slow]
@@ -49,3 +50,14 @@ def test_one_that_is_lost_while_it_indexes_adds_only_its_share(job, ending):  # 
     assert count_senders(job) == len(HOSTS) - 1
     finish(job.machines)
     assert job.store.bytes <= (1.05 + 1 / len(HOSTS)) * job.bytes
+
+
+def test_they_serve_one_another_the_scattered_samples_of_a_mix(job):  # noqa: F811
+    job.use_shards("tar", [0.5, 1, 1.5] * 30)
+    job.corpus, job.samples = None, {f"all/{key}": sample for key, sample in job.samples.items()}
+    mix = "--readers", 20, "--epoch-samples", len(job.samples) // 80 * 20, "--mix", "all=1"
+    job.launch("--source", "all=s3://bucket", *mix, hosts=HOSTS)
+    assert len(set(read(job, *range(5)))) == len(job.samples)
+    assert count_senders(job) == len(HOSTS)
+    finish(job.machines)
+    assert job.store.bytes <= 1.05 * job.bytes

@@ -53,7 +53,7 @@ pub fn roles(
                 && !roles[at].has(NodeKind::Sender)
         }));
         able.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
-        automatic::add_none_on_a_resume(machines, &mut able);
+        automatic::add_none_on_a_resume(machines, &mut able, settings.automatic_senders);
         for (number, at) in (settings.senders..).zip(able) {
             roles[at].0.push((NodeKind::Sender, number));
         }

@@ -45,10 +45,16 @@ fn has_indexed(machine: &Arrival) -> bool {
 }
 
 /// Leaves a job that resumes the senders that it had, among the `able` machines. A newcomer between two of those takes a
-/// number and is then withdrawn, so that their shares stay as they were.
-pub fn add_none_on_a_resume(machines: &[&Arrival], able: &mut Vec<usize>) {
+/// number and is then withdrawn, so that their shares stay as they were. But none takes a number that a former sender
+/// needs, since there are only the `most`.
+pub fn add_none_on_a_resume(machines: &[&Arrival], able: &mut Vec<usize>, most: usize) {
     if machines.iter().any(|it| resumes(it)) {
         able.truncate(able.iter().rposition(|&at| has_indexed(machines[at])).map_or(0, |last| last + 1));
+        let had_a_share = |at: usize| machines[at].last.as_ref().is_some_and(|it| it.share.is_some());
+        let mut kept = able.clone();
+        kept.sort_by_key(|&at| (!has_indexed(machines[at]), !had_a_share(at)));
+        kept.truncate(most);
+        able.retain(|at| kept.contains(at));
     }
 }
 
