@@ -179,8 +179,10 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Large ranges, many at once](large-ranges.md)
 - [Mirrors that give way](mirrors-that-give-way.md)
 - [Automatic senders](automatic-senders.md)
+- [More automatic senders, and a stall that was none](more-automatic-senders.md)
 - [The cold start, against WebDataset](the-cold-start.md)
 - [The store in a job's whole life](the-store-in-a-whole-life.md)
+- [Scattered reads of a store](scattered-reads-of-a-store.md)
 - [Stripes of one large file](stripes-of-one-large-file.md)
 
 ## Python and the frameworks

@@ -9,7 +9,7 @@ By default one machine reads the whole store, through one port. Epoch 0 ended af
 
 `--senders auto` keeps the one sender that the launch had, with all its rules, and adds up to 15 that the launch can do without. So the test of every case is simple: does the launch do what it would have done with one sender?
 
-Not every machine gets one, because every worker dials every sender, and each sender sorts and keeps the whole manifest. There is one sender with `--rate`, since that cap covers what senders send and not what they pull, and one for a folder, which other machines may lack.
+Under `peers` the limit [was later raised to 64](more-automatic-senders.md). Not every machine gets one, because every worker dials every sender, and each sender sorts and keeps the whole manifest. There is one sender with `--rate`, since that cap covers what senders send and not what they pull, and one for a folder, which other machines may lack.
 
 | when | an automatic sender | then |
 |---|---|---|

@@ -64,7 +64,7 @@ The aim lets an early start add what trainers read during the pass. `tests/test_
 
 ## With no room for mirrors, which requests are unavoidable
 
-This is an argument. Nothing was built or measured for it.
+This is an argument. [Later trials](scattered-reads-of-a-store.md) measured joined ranges, and mirrors for a replaced machine.
 
 Let an epoch want a random fraction *f* of the samples, of about equal sizes, and let no disk have room for the others. A request reads one range, and whatever it brings unwanted is thrown away and read again later.
 Two wanted samples share a request for free only if they are neighbours, which holds for a fraction *f* of them. Every other request that is saved wastes at least one sample, and 1.05 passes allow 0.05 of those for each wanted one.

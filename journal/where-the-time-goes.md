@@ -129,7 +129,7 @@ One run each, with both changes:
 | `ring`, as above | 50.0 s | 33.9, 31.2 s | **I had blamed the senders, wrongly.** All was sent after 15 s but for what one slow relay had taken |
 | 32 machines with slices of 0.375 GB. One port has 25 MB/s, and one disk 40 | 16.4 s, and 16.6 before the changes | 14.8, 15.2 s, and 15.1, 15.0 before | That port needs 15 s |
 | 240 machines with slices of 0.5 GB, three such ports and three such disks | | | **Three epochs did not end in 125 s.** The record was lost, as the observer hung on two signals at once. That is mended; the run is not explained |
-| `reshuffle run` with default flags: 240 machines, 60 GB in 480 tar shards, four mock stores | 76 s from the launch | 7.6 to 9.6 s | It chose 16 senders. 57 s went on indexing, in which progress stalled for 18 s; I did not find whether the mock was the cause |
+| `reshuffle run` with default flags: 240 machines, 60 GB in 480 tar shards, four mock stores | 76 s from the launch | 7.6 to 9.6 s | It chose 16 senders. 57 s went on indexing, in which progress stalled for 18 s; [the mocks' ports and a coarse count](more-automatic-senders.md) explain both |
 
 In that launch one machine was destroyed just after the last release. The other 239 had read the right samples, none twice, and exited with 0 a minute later.
 

@@ -395,3 +395,13 @@ def test_one_file_that_only_all_disks_together_can_hold_is_read_once(job):
     job.train(0)
     with bug_shows():
         job.assert_read_once()
+
+
+@pytest.mark.slow
+def test_a_relaunch_whose_head_is_new_reads_only_the_lost_share_again(job):
+    for epoch, hosts in enumerate([HOSTS, "xbcd"]):
+        job.launch("--job", "j", "--senders", "auto", hosts=hosts)
+        job.train(epoch)
+        finish(job.machines)
+    with bug_shows():
+        assert job.store.bytes <= (1.05 + 1 / len(HOSTS)) * job.bytes

@@ -75,7 +75,7 @@ def machine(number: int, count: int, disk: Path, disk_bytes: int, port_mbit: int
         sh(f"ip addr add {address}/24 dev eth0; {cap('eth0', port_mbit)}", inside)
         # All namespaces of a host together can learn only 1,024 neighbours.
         known = (
-            f"neighbour add {SUBNET}.{it + 1} lladdr {mac_address(it)} dev eth0\n" for it in range(count)
+            f"neighbour replace {SUBNET}.{it + 1} lladdr {mac_address(it)} dev eth0\n" for it in range(count)
         )
         subprocess.run([*inside, "ip", "-batch", "-"], input="".join(known), text=True, check=True)
         try:
