@@ -11,6 +11,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Where the time goes](where-the-time-goes.md): 240 machines against their hardware's limit, and the tails that this showed
 - [Two billion samples on 1,000 workers](two-billion-samples.md): a whole job, checked by checksums
 - [One real worker at full size](one-real-worker.md): one worker with a slice of 8 GB, and whole jobs by commit
+- [Figures from before 0.5.0](figures-from-before-0-5-0.md): what the page of benchmarks held before it was cut to one release
 - [A fair comparison](a-fair-comparison.md): how the other loaders were set up
 - [What each mechanism buys](what-each-mechanism-buys.md): which optimisations were measured, and which removed
 - [A month in minutes](a-month-in-minutes.md): what grows over 20,000 epochs
