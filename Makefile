@@ -134,7 +134,7 @@ fabric:
 	PATH="$(TARGET)/release:$$PATH" $(PYTHON) benchmarks/fabric.py $(ARGS)
 
 # A whole job there, over multicast: make fabric-job ARGS='--workers 240 --samples 57600'
-# The jobs of docs/benchmarks.md: make fabric-table ARGS='scaled uncoded'
+# Some standard jobs: make fabric-table ARGS='scaled uncoded'
 # Workers that copy from each other: make fabric-peers ARGS='--workers 60 --samples 14400 --wipe w7'
 fabric-job fabric-table fabric-peers:
 	cargo build --release -p reshuffle -p reshuffle-python

@@ -1,4 +1,4 @@
-"""Runs the rows of the table in docs/benchmarks.md with fabric_job.py, and sets `plan` beside each.
+"""Runs standard jobs over multicast with fabric_job.py, and sets `plan` beside each.
 
     make fabric-table ARGS='scaled mtu-1500 --runs 3'
 

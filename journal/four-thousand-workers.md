@@ -59,7 +59,7 @@ With those two changes, one run at 6b75eaec on a busy machine gave 17% when idle
 Three runs on a quiet machine were lost to the script. It gave each worker a thread of one Python process, which then spent 16 cores on passing the GIL round, and had not asked for the first epoch after 240 s.
 
 At 3c5fa86d, three runs on 32 quiet cores met all three aims: 7 to 8% when idle, 0.78 to 0.91 CPU s and no more memory for reconnecting, and releases on a fifth of a core, also under a new master.
-[The benchmarks](../docs/benchmarks.md#four-thousand-workers) have the table. The quiet machine and LTO may account for much of that, since 6b75eaec was not run there.
+[The benchmarks](figures-from-before-0-5-0.md#four-thousand-workers) have the table. The quiet machine and LTO may account for much of that, since 6b75eaec was not run there.
 
 ## A thousand workers
 

@@ -5,7 +5,7 @@ nothing ran on a real switch.
 
 ## The table
 
-It is in [docs/benchmarks.md](../docs/benchmarks.md#multicast). The rows with 32 cores are from `make fabric-table` at 77ef632 on an otherwise idle AMD EPYC VM, but for `uncapped`, [below](#with-the-four-threads).
+It is in [docs/benchmarks.md](figures-from-before-0-5-0.md#multicast). The rows with 32 cores are from `make fabric-table` at 77ef632 on an otherwise idle AMD EPYC VM, but for `uncapped`, [below](#with-the-four-threads).
 
 - **At 66fa3f0** we measured three of them again, and the table now has those: `scaled` at 11.66, 11.65 and 11.72 s (it was 11.8), `uncoded` at 72.9, 75.5 and 73.4 s, all three at once,
   and `thousand` at 12.37 and 12.23 s (it was 12.7, in one run).

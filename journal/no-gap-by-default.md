@@ -79,7 +79,7 @@ queued for the cores: 60 workers turn to a new epoch at once, and 120 loader pro
 
 Three more seeds idled 1.4 to 2.1%. `peers` idles 2.3 to 2.7%, though it is never late either. Most likely its exchange, which begins at the release and has no cap, takes the cores just when the loaders start.
 
-[The benchmarks](../docs/benchmarks.md#idle-time) have all rows. A restart at 70% of the epoch cost 0.03 to 0.05 pass there.
+[The benchmarks](figures-from-before-0-5-0.md#idle-time) have all rows. A restart at 70% of the epoch cost 0.03 to 0.05 pass there.
 
 A checkpoint in the epoch before is a jump, and waits for the whole slice though only its last tenth is read: 45 s and 0.89 pass. With an early start the stream begins at the saved sample, and is cut short
 when trainers move on. That took 1.6 to 3.5 s and 0.30 pass, and over relays the run idled 18 s in place of 56.

@@ -296,7 +296,7 @@ Without a cap every sender had 16 MiB at every relay, so 48 would have left 0.8 
 ### The runs
 
 At `ebbb3a9` with those two changes. 256 AMD EPYC VMs: 240 of 2 cores with a worker each, 12 of 4 cores, three of 2 with a master and an etcd member, and the observer.
-[The command and the summary](../docs/benchmarks.md#separate-machines) are with the benchmarks. `reshuffle index` made the manifest beforehand. Trainers asked at once, and read only the last epoch; no breach in either run.
+[The command and the summary](figures-from-before-0-5-0.md#separate-machines) are with the benchmarks. `reshuffle index` made the manifest beforehand. Trainers asked at once, and read only the last epoch; no breach in either run.
 
 | | periods after the first, s |
 |---|---|

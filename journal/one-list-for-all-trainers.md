@@ -117,5 +117,5 @@ Each cell is µs a sample in three alternating runs on a busy machine, with our 
 
 Peak memory was within 3 MB. Behind a transform that drops each sample, memory was reused already, so we expect no gain there.
 
-[Against LitData](../docs/benchmarks.md#a-loaders-cpu) plus the hash, three runs then gave 0.99, 0.92 and 0.97 at 1 MB, and **1.19, 1.20 and 0.93 at 110 KB, which still misses.**
+[Against LitData](figures-from-before-0-5-0.md#a-loaders-cpu) plus the hash, three runs then gave 0.99, 0.92 and 0.97 at 1 MB, and **1.19, 1.20 and 0.93 at 110 KB, which still misses.**
 The rest there is the kernel's copy, which costs as much as the hash, and discards. The benchmark's slice is so short that a message goes for every ten samples, and those took 12% of a profile before this change.

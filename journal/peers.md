@@ -87,7 +87,7 @@ Six workers in namespaces on a busy 32-core machine, three steady epochs of one 
 | all send 80 Mbit/s | 22 s, 26 | 0.000 |
 | `--peer-rate 80Mbit` | 22 s, 25 | 0.000 |
 
-The 60 workers of [the benchmarks](../docs/benchmarks.md#peers) still put 0.02% of the corpus on the link.
+The 60 workers of [the benchmarks](figures-from-before-0-5-0.md#peers) still put 0.02% of the corpus on the link.
 
 ## What went wrong
 

@@ -28,7 +28,7 @@ The addresses come from the launch's head and not from the master, which does no
 
 ## Figures
 
-`benchmarks/shares.py` on rows of 2 KB with eight senders, three runs each in turns on an idle VM. [The benchmarks](../docs/benchmarks.md#indexing) compare with one sender.
+`benchmarks/shares.py` on rows of 2 KB with eight senders, three runs each in turns on an idle VM. [The benchmarks](figures-from-before-0-5-0.md#indexing) compare with one sender.
 
 | | `4fe9088a`, before | `06ae2d23` |
 |---|---|---|

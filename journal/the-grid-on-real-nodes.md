@@ -46,7 +46,7 @@ Our first limit left out the former, and the whole layout that a first round bri
 
 ## Bytes
 
-All on running processes, with every sample checked. [The benchmarks](../docs/benchmarks.md#the-grid) have the two large jobs.
+All on running processes, with every sample checked. [The benchmarks](figures-from-before-0-5-0.md#the-grid) have the two large jobs.
 
 | job | measured | the model |
 |---|---|---|

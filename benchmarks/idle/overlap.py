@@ -17,7 +17,7 @@ def add_arguments(parser):
     parser.add_argument("--kill-at", type=float, default=0.7, help="the share of its epoch, in `restart`")
     parser.add_argument("--back", type=float, default=0.1, help="the share of an epoch that a restart loses")
     # After a restart into the epoch before, over relays, all had a batch in 3.3 s in place of 45.1
-    # (docs/benchmarks.md). Off, as in the dataset. Turn it on to measure that. See
+    # (on 60 workers). Off, as in the dataset. Turn it on to measure that. See
     # journal/no-gap-by-default.md and journal/an-early-start.md.
     parser.add_argument("--early-start", action="store_true", help="for the trainers that come back")
     parser.add_argument(

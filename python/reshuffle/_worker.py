@@ -84,7 +84,7 @@ class Worker:
         checkpoint: str | None = None,
         from_step: int | None = None,
         # With a pass of 60 s over relays, all trainers had 64 samples after 5.54 s in place of 63.8, for
-        # 0.03% more bytes (docs/benchmarks.md). Off, since the slice is then not whole when this returns, and
+        # 0.03% more bytes. Off, since the slice is then not whole when this returns, and
         # reads wait for the link. Turn it on, in every trainer, if the wait for a first epoch or a jump
         # matters. See journal/an-early-start.md.
         early_start: bool = False,

@@ -129,13 +129,13 @@ pub enum Transport {
     /// Relays copy each packet to its receivers, over any network
     Relay,
     /// The switches do, by IP multicast, and no relay runs
-    // Saves the relays' machines, at about their speed: docs/benchmarks.md has both periods.
+    // Saves the relays' machines, at about their speed: 11.7 s an epoch against 11.5, with 240 workers.
     // Off, since it needs switches that carry multicast, and has run on no real one. Choose it once
     // `check-network` passes. See journal/multicast.md and journal/multicast-reviewed.md.
     Multicast,
     /// Senders send the corpus once, and then workers pass samples on to each other. No relay runs
     // On 240 machines an epoch put 4.1 MB on the link, where `ring` over relays put 38 GB
-    // (docs/benchmarks.md). Off except under `run`, since workers must reach each other without crossing that
+    // (of 240 GB). Off except under `run`, since workers must reach each other without crossing that
     // link. Choose it wherever they do. See journal/peers.md.
     Peers,
 }

@@ -12,13 +12,13 @@ pub struct SecurityFlags {
     /// The job's credentials, made by `reshuffle credentials`: the whole folder, or just the part for this
     /// role. Every connection is then mutual TLS
     // Keeps strangers out, a gain that has no figure. Off, since the credentials must be made and handed out,
-    // and TLS takes CPU: 0.26 to 0.40 s for a GB at a relay, against 0.22 to 0.25 (docs/benchmarks.md). Turn
+    // and TLS takes CPU: 0.26 to 0.40 s for a GB at a relay, against 0.22 to 0.25. Turn
     // it on beyond loopback, or for nodes of different users. See journal/tls-under-the-poll-loop.md.
     #[arg(long, value_name = "DIR", help_heading = "Security")]
     credentials: Option<PathBuf>,
     /// Go beyond loopback without credentials: anyone who can reach the job can read and change it
     // Saves making credentials, and TLS: 30 machines under peers had a period of 6.8 s without it and 7.2
-    // with (docs/benchmarks.md). Off, since anybody could then read the corpus or forge samples. Turn it on
+    // with. Off, since anybody could then read the corpus or forge samples. Turn it on
     // only if you trust the network and all its users. See journal/bugs/security/other-users-on-loopback.md,
     // and journal/tls-under-the-poll-loop.md for TLS's cost.
     #[arg(long, conflicts_with = "credentials", help_heading = "Security")]

@@ -26,7 +26,7 @@ start's slice whole on those hashes, with a byte flipped since. The first direct
 
 ## What the fixes after 0.1.0 cost
 
-[The scaled job's command](../../../docs/benchmarks.md#relays) with `--epochs 4`, in release builds on an idle VM of 32 cores. Three runs of each commit, in turn.
+[The scaled job's command](../../figures-from-before-0-5-0.md#relays) with `--epochs 4`, in release builds on an idle VM of 32 cores. Three runs of each commit, in turn.
 
 | commit | gain | median period of each run | the worst epoch | first epoch | CPU seconds of the whole run |
 |---|---|---|---|---|---|

@@ -124,7 +124,7 @@ class Dataset(WorkerDataset[T]):
         # redo took 9.8 and trained on half of the samples twice. Off, since it makes `set_epoch` collective.
         # Turn it on if a run may resume on other machines or ranks. See journal/elastic-resume.md.
         elastic: bool = False,
-        # The first 64 samples came after 5.54 s in place of 63.8 (docs/benchmarks.md). Off except on a
+        # The first 64 samples came after 5.54 s in place of 63.8. Off except on a
         # resume, since reads then wait for the link. Turn it on, in every rank, if the wait for a first epoch
         # or a jump matters. `Worker.epoch` has the conditions. See journal/an-early-start.md.
         early_start: bool | None = None,
