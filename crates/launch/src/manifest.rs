@@ -310,21 +310,6 @@ impl Launch {
         Ok(found.filter(|it| !(self.args.new_job && it.is_of_an_earlier_version()) || has_changed))
     }
 
-    /// Whether the master's machine would index a store all over, for a job that resumes.
-    pub(super) fn would_read_the_store_again(&self, roles: &Roles, stored: &Stored) -> bool {
-        let request = self.args.request();
-        let is_meant = |it: &EarlierJob| {
-            !it.is_given_up && request.judge(it.evidence(), Samples::Unchecked) != Verdict::Another
-        };
-        roles.has_first_master()
-            && self.settings().masters == 1
-            && self.settings().automatic_senders > 0
-            && self.args.manifest.is_none()
-            && !self.args.new_job
-            && stored.jobs.iter().any(is_meant)
-            && self.manifest_at_hand().is_none()
-    }
-
     /// Whether this machine can neither find nor make again some manifest of a job that has changes. That is so once
     /// the files of dropped samples are deleted.
     pub(super) fn lacks_a_manifest(&self, stored: &Stored) -> bool {

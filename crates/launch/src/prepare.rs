@@ -448,8 +448,7 @@ impl Launch {
                 if takes_new_files {
                     index_anew(&launch.args.corpus())?;
                 }
-                let must_yield = has_a_stand_in
-                    && (launch.would_read_the_store_again(&roles, &known) || launch.lacks_a_manifest(&known));
+                let must_yield = has_a_stand_in && launch.lacks_a_manifest(&known);
                 (!must_yield).then(|| launch.index(&roles, &known, sharing, round)).transpose()
             };
             found.indexes_since.get_or_insert_with(Instant::now);

@@ -66,7 +66,7 @@ impl Launch {
         }
     }
 
-    pub(super) fn manifest_at_hand(&self) -> Option<Manifest> {
+    fn manifest_at_hand(&self) -> Option<Manifest> {
         let corpus = self.args.corpus();
         if let Some(place) = &self.args.manifest {
             return place.open(&corpus, || Err(anyhow!("it is yet to be made"))).ok();
