@@ -69,4 +69,8 @@ Former senders now go first (`02b7f09a`). `tests/test_many_senders.py` has that 
 
 ## A new head
 
-With no `--manifest`, a head that has no manifest of the job indexes the whole store again by itself. That takes one pass, through one port.
+The same test found a miss that is still open. With no `--manifest`, a relaunch's head that lacks the job's manifest indexes the whole store again by itself, through one port: 2.01 passes in the job's life, on four machines.
+Any machine that was no sender lacks it, unless it shares a sender's cache. So a large job whose scheduler picks another head will mostly meet this.
+
+`80779ae8` let such a head leave the master to a former sender, as it already does when files of dropped samples are gone. **That took 1.01 passes,** in one run, and no other test was run with it.
+It was reverted, since the manual tells operators to reach a job at its head's address, and no master then answers there. The better cure is for a former sender to hand the manifest to the head, which needs a new message and its checks.
