@@ -80,10 +80,12 @@ Now any master whose `--manifest` is not the record's looks at the record's firs
 |---|---|
 | has a takedown that the new one lacks | Refused. To take it into the record instead would leave it unknown to new machines |
 | does not answer, or denies the keys | `run` and `up` refuse, and a master by hand waits, unless `RESHUFFLE_NO_TAKEDOWNS=1` |
-| is a path with no manifest, and the line has none | The same. It may be a mount point |
-| is a path with no manifest, and the line has another | It goes on. That is how every move looks, and the manual says to bring the files along. An unmounted share together with a bare copy passes for one |
+| is a path with no manifest | The same. It may be a mount point |
 
-A master by hand whose workers have run throughout does not look there, so a failover needs no store.
+At first a path with no manifest passed for a move if the line had another `--manifest`, so that a move needed no step. An unmounted share and a copy then gave a wrong answer.
+We thought of asking for the job's notes at the new place as proof of a move. But a copy of the whole folder from before the takedown has those too, and a job without readers has none. So every move takes the variable once.
+
+A master by hand that takes over running workers leads at once, and looks at the former place before its first release. If that does not answer it goes on, as a running job does in any outage.
 
 ## The look before a release
 

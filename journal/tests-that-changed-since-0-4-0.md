@@ -247,3 +247,20 @@ Three tests there that have no fault still allow one read-ahead for a sender tha
 
 `test_copies_that_are_damaged_or_lost_at_their_holder_are_made_again` failed once in CI, and one of 64 runs side by side hung too. Both of its later epochs had ended within 150 ms, and a sender keeps a copy open for 200 ms.
 So the deleted copy was served, with the right bytes, and never missed. The test now waits until the sender has closed it. Its faults and assertions are the same. A reviewer has since read the change, and found the test as strict.
+
+## With the last fixes of takedowns
+
+| Test or judge | Change | Verdict |
+|---|---|---|
+| `test_keys_for_the_manifest_alone_…`, `test_a_job_leaves_a_manifest_that_is_gone_once_we_are_told`, `test_machines_must_have_the_same_rows_…` | They demand a refusal, where they had accepted a warning, a launch or a wait. | Stricter, by the new rules. |
+| `test_stored_changes.py`, `test_stored_sealed.py`, `test_stored_mixes.py`, and one test of `test_stored_manifests.py` | Their jobs' manifests have moved, so they set `RESHUFFLE_NO_TAKEDOWNS=1`, as the upgrade step says. | The same assertions. No reviewer has checked the first three. |
+
+A developer who had not written them read these changes of the fault checks:
+
+| Check | Change | Verdict |
+|---|---|---|
+| `lost_at_the_start` | An elastic launch may end if a minority is left, the lost machine had a master, and there is no etcd. | Looser by that known issue alone. The launch must name `--replace`, and the next must go on. |
+| The churn's judge | `cut_a_master` has the allowance of `cut`. | The same rule for the same fault, which had none before. |
+| `other_job` | The other job reads a copy of the first corpus. | As strict: its corpus no longer has it refused before it meets this job. |
+| Injected disk errors | They also hit `io_submit`. | Stricter. |
+| Jobs under mixes | **by_mix** replaces the count of each epoch's draws. | The same for every job without mixes. |

@@ -16,7 +16,7 @@ from recipes import TRAINER, command, launch, read, refusal
 from reshuffle.torch import Dataset
 from test_corpus_changes import under
 from test_takedown import listing, path, samples, store, take_down, takedown_files, url, visible  # noqa: F401
-from test_takedown_jobs import keys_of
+from test_takedown_jobs import keys_of, times_out
 from web_store import serving
 
 
@@ -187,6 +187,21 @@ def test_a_job_leaves_a_manifest_that_is_gone_once_we_are_told(tmp_path, folder,
     assert set(launch(tmp_path, [2], *flags, machines=1)[0][0][0]) == set(samples)
 
 
+def test_an_old_copy_does_not_stand_in_for_a_share_that_is_not_mounted(
+    tmp_path, store, folder, samples, path, take_down, monkeypatch
+):
+    flags, keys = ["--corpus", folder, "--job", "ours", "--readers", 2], list(samples)
+    launch(tmp_path, [0], *flags, "--manifest", path, machines=1)
+    copy = shutil.copytree(store.root, tmp_path / "copy")
+    take_down(path, keys[:2])
+    moved = store.root.rename(tmp_path / "moved")
+    assert "RESHUFFLE_NO_TAKEDOWNS=1" in refused_launch(tmp_path, *flags, "--manifest", copy / "job")
+    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+    assert set(launch(tmp_path, [1], *flags, "--manifest", moved / "job", machines=1)[0][0][0]) == set(
+        keys[2:]
+    )
+
+
 def test_a_job_takes_another_manifest_only_with_its_takedowns(
     tmp_path, store, folder, samples, path, url, take_down
 ):
@@ -200,6 +215,24 @@ def test_a_job_takes_another_manifest_only_with_its_takedowns(
     assert f"give --manifest {url}" in refused_launch(tmp_path, *flags, "--manifest", copy)
     shutil.copy(f"{path}.takedown-1", f"{copy}.takedown-1")
     assert set(launch(tmp_path, [1], *flags, "--manifest", copy, machines=1)[0][0][0]) == set(keys[2:])
+
+
+def test_a_master_that_restarts_on_a_bare_copy_releases_nothing_that_is_down(
+    tmp_path, folder, samples, path, take_down
+):
+    master = ["--job", "ours", "--dir", "m0", "--workers", 1, "--transport", "peers", "--readers", 2]
+    with closing(Nodes(tmp_path)) as nodes:
+        master += ["--listen", nodes.address, "--corpus", folder, "--manifest"]
+        nodes.start("master", "m0", *master, path)
+        nodes.start("sender", "s0", "--master", nodes.address, "--corpus", folder, "--manifest", path)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        nodes.epoch(0)
+        nodes.stop("m0")
+        take_down(path, list(samples)[:1])
+        nodes.start("master", "m0", *master, shutil.copy(path, tmp_path / "copy"))
+        wait_until(lambda: times_out(nodes, 1) and nodes.processes.ended(), "the master has refused")
+        nodes.await_log("m0", f"give --manifest {path}")
 
 
 def allow(store, *stems):

@@ -216,7 +216,8 @@ impl Launch {
                 Some(FromHead::Spare) => {
                     if !std::mem::replace(&mut is_a_spare, true) {
                         logging::notice(
-                            "the launch is full, so this machine is a spare; it waits until another is lost",
+                            "all places in the launch are still held, so this machine is a spare; it takes that of a \
+                             machine that stays lost",
                         );
                     }
                     meeting.attendee.report(Stage::Spare);

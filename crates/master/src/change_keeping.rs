@@ -76,10 +76,6 @@ impl Master {
         self.keeping.moves_the_home = true;
     }
 
-    pub(crate) fn moves_the_home(&self) -> bool {
-        self.keeping.moves_the_home
-    }
-
     /// Whether no earlier master need have noted an epoch at the job's home.
     pub fn may_be_first_at_home(&self) -> bool {
         self.keeping.moves_the_home || self.keeping.has_found_no_past

@@ -70,7 +70,7 @@ pub use self::{
     logbook::{Logbook, Saved},
     seals::Sealer,
     standby::Standby,
-    takedown_watch::{Departure, Look, LookFailure, LookStage, needs_readers},
+    takedown_watch::{Look, LookFailure, LookStage, needs_readers},
 };
 
 /// Deciding takes time in proportion to the workers, and so does the pause before the next time. So its share of a

@@ -31,8 +31,8 @@ const LOOK_HOLDS_FOR: Duration = ms(30_000);
 pub struct Look {
     /// The manifest beside which they lie.
     pub place: String,
-    /// Present if that place is the record's, and no longer this master's.
-    pub departure: Option<Departure>,
+    /// That place is the record's, and no longer this master's.
+    pub is_former: bool,
     /// The manifest that the user has given, if that place has only a copy. The shell fills it in.
     pub original: Option<String>,
     /// The digest of the job's manifest or view.
@@ -45,13 +45,6 @@ pub struct Look {
     pub is_thorough: bool,
     /// Rises with each look.
     number: u64,
-}
-
-/// How a master's `--manifest` differs from the one in the job's record.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Departure {
-    ToAnotherPlace,
-    ToNone,
 }
 
 /// How far a look has come that has found a new takedown.
@@ -89,6 +82,10 @@ pub struct TakedownWatch {
     /// The last look that has succeeded, and when it ended.
     known: Option<(Time, Look)>,
     failure: Option<LookFailure>,
+    /// `run` or `up` has started this master.
+    is_supervised: bool,
+    /// The place that the record had before a ballot of this master's may have given it another.
+    left: Option<String>,
     /// The record's place, once a master that has left it has looked there, and the samples that are down there.
     former: Option<(String, SampleSet)>,
     /// A ballot that founds, launches or recovers the job waits for a look.
@@ -112,13 +109,16 @@ pub fn needs_readers(count: usize, manifest: &str) -> String {
 }
 
 impl Master {
+    /// Says that `run` or `up` has started this master, so that its `--manifest` is the job's from now on.
+    pub fn note_supervision(&mut self) {
+        self.watch.is_supervised = true;
+        self.move_the_home();
+    }
+
     /// What is to be looked for now. Each outcome must be given to [`Self::finish_look`].
     pub fn next_look(&mut self, now: Time) -> Option<Look> {
         let (place, corpus) = (self.place_of_takedowns()?.to_owned(), self.spec()?.corpus);
-        let departure = self.unread_former_home().map(|_| match self.place_of_the_manifest() {
-            Some(_) => Departure::ToAnotherPlace,
-            None => Departure::ToNone,
-        });
+        let is_former = self.unread_former_home().is_some();
         let watch = &mut self.watch;
         let must_pause =
             watch.failure.is_some() && now < watch.ended.1 + PAUSE_AFTER_A_FAILURE && watch.asked.is_none();
@@ -135,7 +135,7 @@ impl Master {
         let (is_thorough, number) = (!is_urgent || watch.is_awaited, watch.looks_begun);
         Some(Look {
             place,
-            departure,
+            is_former,
             original: None,
             corpus,
             additions: self.known_additions().into(),
@@ -165,9 +165,14 @@ impl Master {
         }
         let drops = match outcome {
             Ok(drops) => drops,
+            // A job that is running waits for no store.
+            Err(LookFailure::Unreachable(cause)) if look.is_former && self.council.is_leading() => {
+                tracing::warn!("the job goes on without any new takedowns beside {}: {cause}", look.place);
+                TakenDrops::default()
+            }
             // A line of `run` or `up` has somebody at hand to correct it.
             Err(LookFailure::Unreachable(cause) | LookFailure::Unusable(cause))
-                if look.departure.is_some() && self.moves_the_home() =>
+                if look.is_former && self.watch.is_supervised =>
             {
                 let line = format!(
                     "this job had --manifest {}, whose takedowns cannot be read: {cause}",
@@ -182,9 +187,11 @@ impl Master {
             self.director.note(now, "the takedowns can be read again".into());
         }
         let down = self.spec().map(|spec| SampleSet::union(&drops.in_job(spec))).unwrap_or_default();
-        if let Some(departure) = look.departure {
+        if look.is_former {
             self.watch.former = Some((look.place, down));
-            if departure == Departure::ToNone {
+            // This look stands for none at the master's own place.
+            self.watch.wanted = self.watch.looks_begun + 1;
+            if self.place_of_the_manifest().is_none() {
                 self.refuse_to_leave_takedowns(&SampleSet::default());
             }
             return;
@@ -215,12 +222,13 @@ impl Master {
     }
 
     fn unread_former_home(&self) -> Option<&str> {
-        self.former_home().filter(|&home| self.watch.former.as_ref().is_none_or(|it| it.0 != home))
+        self.former_home()
+            .or(self.watch.left.as_deref())
+            .filter(|&home| self.watch.former.as_ref().is_none_or(|it| it.0 != home))
     }
 
     fn former_home(&self) -> Option<&str> {
-        self.recorded_home()
-            .filter(|&it| !self.council.is_leading() && self.place_of_the_manifest() != Some(it))
+        self.recorded_home().filter(|&it| self.place_of_the_manifest() != Some(it))
     }
 
     /// The additions of the record, and any that it is about to take in.
@@ -288,7 +296,9 @@ impl Master {
     /// older than a takedown, so a job that has not been running needs them before it hands anything out.
     pub(crate) fn knows_the_takedowns(&mut self, now: Time, quorum: Quorum) -> bool {
         let is_fresh = self.takedowns_known_at().is_some_and(|at| now < at + LOOK_HOLDS_FOR);
-        let leaves_its_home = self.moves_the_home() && self.former_home().is_some();
+        self.watch.left = self.former_home().map(String::from).or(self.watch.left.take());
+        let leaves_its_home =
+            self.watch.is_supervised && !self.council.is_leading() && self.former_home().is_some();
         let knows = self.has_missed_no_change(quorum) && !leaves_its_home
             || (is_fresh || self.place_of_takedowns().is_none()) && self.watch.refusal.is_none();
         self.watch.is_awaited = !knows;

@@ -234,7 +234,7 @@ impl MasterNode {
         master.report_indexing_by(reshuffle_program::progress::latest_indexing);
         // A line of `run` or `up` is the one that new machines are given.
         if self.is_supervised {
-            master.move_the_home();
+            master.note_supervision();
         }
         if let Some(record) = recalled {
             master.recall(network.now(), record);

@@ -10,7 +10,7 @@ use std::{
 };
 
 use reshuffle_corpus::{CorpusError, Manifest};
-use reshuffle_master::{Departure, Look, LookFailure, LookStage, Master};
+use reshuffle_master::{Look, LookFailure, LookStage, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, SampleSet, TakenDrops};
 use reshuffle_program::{
@@ -197,20 +197,16 @@ impl Shared {
     }
 }
 
-/// A job may leave a place that does not answer if the user says so. A manifest that is now elsewhere and no longer
-/// there has been moved, and the user has been told to bring its files along.
+/// A job may leave a place that does not answer only if the user says so. A manifest that has moved looks like one on a
+/// share that is not mounted, and the files at the new place may be an old copy.
 fn excuse_a_former_place(look: &Look, failure: LookFailure) -> Outcome {
-    let (Some(departure), LookFailure::Unreachable(cause)) = (look.departure, &failure) else {
-        return Err(failure);
-    };
-    let is_gone = || matches!(ManifestPlace::recorded_as(&look.place), Some(it @ ManifestPlace::Path(_)) if it.is_shown_absent());
-    if are_said_to_be_none() || departure == Departure::ToAnotherPlace && is_gone() {
-        return Ok(TakenDrops::default());
+    match failure {
+        LookFailure::Unreachable(_) if look.is_former && are_said_to_be_none() => Ok(TakenDrops::default()),
+        LookFailure::Unreachable(cause) if look.is_former => Err(LookFailure::Unreachable(format!(
+            "{cause}. If it has moved with all files beside it, or had no takedowns, launch once with {NONE_VARIABLE}=1"
+        ))),
+        failure => Err(failure),
     }
-    Err(LookFailure::Unreachable(format!(
-        "{cause}. If that place is gone for good, and had no takedown that this launch lacks, launch once with \
-         {NONE_VARIABLE}=1"
-    )))
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
