@@ -27,7 +27,7 @@ In the first two, the job was stopped during the takedown, so its record lacked 
 | A manifest was indexed to a file and uploaded, and so had no `made-0` | Such keys could read the witness, and `open` and a job without readers still only warned |
 | Another program used up the machine's process ids for a minute | The thread with which `run` looks at the masters panicked, and `run` lived on. It said "waiting for a master to lead" while one led, and had not started its command again when the run was stopped |
 
-All 58 cases pass with [the fixes of takedowns](takedowns.md). A bare copy still passed for a move if the former path's share was not mounted, and that is refused now too. The fix of the hang was not tried here.
+All 58 cases pass with [the fixes of takedowns](takedowns.md). A bare copy still passes for a move if the former path's share is not mounted, which is a known issue. The fix of the hang was not tried here.
 
 ## Mixes in the rig
 

@@ -80,10 +80,11 @@ Now any master whose `--manifest` is not the record's looks at the record's firs
 |---|---|
 | has a takedown that the new one lacks | Refused. To take it into the record instead would leave it unknown to new machines |
 | does not answer, or denies the keys | `run` and `up` refuse, and a master by hand waits, unless `RESHUFFLE_NO_TAKEDOWNS=1` |
-| is a path with no manifest | The same. It may be a mount point |
+| is a path with no manifest, and the line has none | The same. It may be a mount point |
+| is a path with no manifest, and the line has another | It goes on. That is how every move looks |
 
-At first a path with no manifest passed for a move if the line had another `--manifest`, so that a move needed no step. An unmounted share and a copy then gave a wrong answer.
-We thought of asking for the job's notes at the new place as proof of a move. But a copy of the whole folder from before the takedown has those too, and a job without readers has none. So every move takes the variable once.
+So an unmounted share, together with a copy that lacks a takedown, still gives a wrong answer. The job's notes at the new place are no proof of a move: a copy of the whole folder from before the takedown has those too, and a job without readers has none.
+`47101e91` refused it, and so made every move take the variable once. That was taken back. 0.4.0's manual allows a move with no step, the stored jobs of 0.4.0 no longer opened from another folder, and masters that see the manifest under different paths needed the variable for good. All of those users would have paid, most with no takedown at all, for one who gives a copy without its files against the manual. It is a known issue.
 
 A master by hand that takes over running workers leads at once, and looks at the former place before its first release. If that does not answer it goes on, as a running job does in any outage.
 

@@ -253,7 +253,7 @@ So the deleted copy was served, with the right bytes, and never missed. The test
 | Test or judge | Change | Verdict |
 |---|---|---|
 | `test_keys_for_the_manifest_alone_…`, `test_a_job_leaves_a_manifest_that_is_gone_once_we_are_told`, `test_machines_must_have_the_same_rows_…` | They demand a refusal, where they had accepted a warning, a launch or a wait. | Stricter, by the new rules. |
-| `test_stored_changes.py`, `test_stored_sealed.py`, `test_stored_mixes.py`, and one test of `test_stored_manifests.py` | Their jobs' manifests have moved, so they set `RESHUFFLE_NO_TAKEDOWNS=1`, as the upgrade step says. | The same assertions. No reviewer has checked the first three. |
+| `test_a_new_head_takes_an_unnamed_jobs_manifest_from_the_cache_with_no_new_checks` | Its job leaves out a `--manifest` that is gone, so it sets `RESHUFFLE_NO_TAKEDOWNS=1`, as the upgrade step says. | The same assertions. |
 
 A developer who had not written them read these changes of the fault checks:
 

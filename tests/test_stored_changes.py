@@ -17,9 +17,8 @@ from test_confirmed_changes import await_no_manifest
 @pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0"])
 @pytest.mark.parametrize("run", ["up", "new"])
 def test_a_job_has_its_stored_changes_on_its_own_machine_and_on_a_new_one(
-    tmp_path: Path, version: str, run: str, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, version: str, run: str
 ) -> None:
-    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")  # Unpacking moves the job's manifest.
     slices = unpack(f"{version}-changes", tmp_path)
     with job_in(tmp_path, run) as job:
         assert keys_of(job.epoch(EPOCH)) == slices

@@ -12,10 +12,7 @@ from stored_state import EPOCH, keys_of, unpack
 
 @pytest.mark.parametrize("version", ["0.5.0"])
 @pytest.mark.parametrize("run", ["up", "new"])
-def test_a_view_its_mixes_and_a_takedown_hold_on_the_stored_disks_and_on_new_ones(
-    tmp_path, version, run, monkeypatch
-):
-    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")  # Unpacking moves the job's manifest.
+def test_a_view_its_mixes_and_a_takedown_hold_on_the_stored_disks_and_on_new_ones(tmp_path, version, run):
     saved = unpack(f"{version}-mixes", tmp_path)
     with job_in(tmp_path, run) as job:
         job.epoch(EPOCH)

@@ -21,8 +21,7 @@ def kind(request):
 
 
 @pytest.fixture(params=["0.4.0", "0.5.0"])
-def saved(request, tmp_path, kind, monkeypatch):
-    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")  # Unpacking moves the job's manifest.
+def saved(request, tmp_path, kind):
     return unpack(f"{request.param}-sealed", tmp_path)[kind]
 
 

@@ -33,6 +33,8 @@ pub struct Look {
     pub place: String,
     /// That place is the record's, and no longer this master's.
     pub is_former: bool,
+    /// This master has a `--manifest`.
+    pub has_own_place: bool,
     /// The manifest that the user has given, if that place has only a copy. The shell fills it in.
     pub original: Option<String>,
     /// The digest of the job's manifest or view.
@@ -119,6 +121,7 @@ impl Master {
     pub fn next_look(&mut self, now: Time) -> Option<Look> {
         let (place, corpus) = (self.place_of_takedowns()?.to_owned(), self.spec()?.corpus);
         let is_former = self.unread_former_home().is_some();
+        let has_own_place = self.place_of_the_manifest().is_some();
         let watch = &mut self.watch;
         let must_pause =
             watch.failure.is_some() && now < watch.ended.1 + PAUSE_AFTER_A_FAILURE && watch.asked.is_none();
@@ -136,6 +139,7 @@ impl Master {
         Some(Look {
             place,
             is_former,
+            has_own_place,
             original: None,
             corpus,
             additions: self.known_additions().into(),

@@ -197,16 +197,20 @@ impl Shared {
     }
 }
 
-/// A job may leave a place that does not answer only if the user says so. A manifest that has moved looks like one on a
-/// share that is not mounted, and the files at the new place may be an old copy.
+/// A job may leave a place that does not answer if the user says so. A manifest that is now elsewhere and no longer at
+/// its path has been moved, and the manual says to bring its files along.
 fn excuse_a_former_place(look: &Look, failure: LookFailure) -> Outcome {
-    match failure {
-        LookFailure::Unreachable(_) if look.is_former && are_said_to_be_none() => Ok(TakenDrops::default()),
-        LookFailure::Unreachable(cause) if look.is_former => Err(LookFailure::Unreachable(format!(
-            "{cause}. If it has moved with all files beside it, or had no takedowns, launch once with {NONE_VARIABLE}=1"
-        ))),
-        failure => Err(failure),
+    let (true, LookFailure::Unreachable(cause)) = (look.is_former, &failure) else { return Err(failure) };
+    let is_gone = |place: ManifestPlace| matches!(place, ManifestPlace::Path(_)) && place.is_shown_absent();
+    if are_said_to_be_none()
+        || look.has_own_place && ManifestPlace::recorded_as(&look.place).is_some_and(is_gone)
+    {
+        return Ok(TakenDrops::default());
     }
+    Err(LookFailure::Unreachable(format!(
+        "{cause}. If that place is gone for good, and had no takedown that this launch lacks, launch once with \
+         {NONE_VARIABLE}=1"
+    )))
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
