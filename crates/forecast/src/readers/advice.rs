@@ -95,7 +95,15 @@ pub(crate) fn jump_passes_in_rounds(job: &Job) -> Option<f64> {
 
 /// The global pool would leave a thread for each core behind, in processes that run for months.
 fn one_thread() -> rayon::ThreadPool {
-    rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started")
+    let spawn = |thread: rayon::ThreadBuilder| {
+        reshuffle_threads::spawn(|| thread.run());
+        Ok(())
+    };
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(1)
+        .spawn_handler(spawn)
+        .build()
+        .expect("its spawn cannot fail")
 }
 
 pub(crate) fn weak_shuffle(spec: &JobSpec) -> Option<Warning> {
