@@ -2,12 +2,14 @@
 
 use std::{
     hint::black_box,
+    mem,
     sync::Barrier,
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
+use reshuffle_plan::hash::hash;
 use reshuffle_shell::security;
 use reshuffle_wire::xor::xor_of;
 use rustix::time::{ClockId, clock_gettime};
@@ -19,6 +21,7 @@ const WARM_UP: Duration = Duration::from_millis(200);
 const LONGEST_RUN: Duration = Duration::from_secs(2);
 /// A long sample is worked through in pieces that stay in the core's cache.
 const PIECE_BYTES: usize = 256 << 10;
+const CACHE_LINE_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 pub struct Rate {
@@ -88,7 +91,8 @@ impl Cipher {
 pub struct BareSender {
     reader: CorpusReader,
     sample_bytes: usize,
-    pieces: [Vec<u8>; 3],
+    /// Room for a piece of each of three samples.
+    pieces: Vec<u8>,
     cipher: Cipher,
     record_bytes: usize,
     burst: Vec<u8>,
@@ -104,52 +108,72 @@ impl BareSender {
         record_bytes: usize,
         records: usize,
     ) -> Self {
-        let (pieces, burst) = ([(); 3].map(|()| vec![0; PIECE_BYTES]), vec![0; records * record_bytes]);
+        let (pieces, burst) = (vec![0; 3 * PIECE_BYTES + CACHE_LINE_BYTES], vec![0; records * record_bytes]);
         Self { reader, sample_bytes, pieces, cipher, record_bytes, burst, filled: 0 }
     }
 
     /// Makes two packets of a ring of three samples, or one of a single sample. Returns their bytes.
-    pub fn send_group(&mut self, samples: usize, mut send: impl FnMut(&[u8]) -> Result<()>) -> Result<usize> {
+    pub fn send_group(
+        &mut self,
+        samples: usize,
+        mut send: impl FnMut(&mut [u8]) -> Result<()>,
+    ) -> Result<usize> {
         let (starts, packets) = ([(); 3].map(|()| self.reader.draw(self.sample_bytes)), (samples - 1).max(1));
         let hashers = if self.sample_bytes > PIECE_BYTES { samples } else { 0 };
         let mut hashers = Vec::from_iter((0..hashers).map(|_| blake3::Hasher::new()));
+        let mut room = mem::take(&mut self.pieces);
+        let (aligned_at, stride) = (
+            room.as_ptr().align_offset(CACHE_LINE_BYTES),
+            self.sample_bytes.min(PIECE_BYTES).next_multiple_of(CACHE_LINE_BYTES),
+        );
+        let pieces = &mut room[aligned_at..];
         for offset in (0..self.sample_bytes).step_by(PIECE_BYTES) {
             let bytes = PIECE_BYTES.min(self.sample_bytes - offset);
-            for (sample, piece) in self.pieces.iter_mut().enumerate().take(samples) {
+            for (sample, piece) in pieces.chunks_mut(stride).enumerate().take(samples) {
                 self.reader.read_at(starts[sample] + offset, &mut piece[..bytes])?;
                 match hashers.get_mut(sample) {
                     Some(hasher) => _ = hasher.update(&piece[..bytes]),
-                    None => _ = black_box(blake3::hash(&piece[..bytes])),
+                    None => _ = black_box(hash(&piece[..bytes])),
                 }
             }
+            let piece = |sample| if sample < samples { &pieces[sample * stride..][..bytes] } else { &[] };
             for packet in 0..packets {
-                self.send_packet(packet, samples > 1, bytes, &mut send)?;
+                self.send_packet(piece(packet), piece(packet + 1), &mut send)?;
             }
         }
+        self.pieces = room;
         hashers.iter().for_each(|hasher| _ = black_box(hasher.finalize()));
         Ok(packets * self.sample_bytes)
     }
 
+    /// Sends the records that wait for a full burst, of which the last may be short.
+    pub fn flush(&mut self, send: impl FnOnce(&mut [u8]) -> Result<()>) -> Result<()> {
+        let filled = mem::take(&mut self.filled);
+        if !filled.is_multiple_of(self.record_bytes) {
+            self.cipher.seal(&mut self.burst[filled - filled % self.record_bytes..filled]);
+        }
+        if filled == 0 { Ok(()) } else { send(&mut self.burst[..filled]) }
+    }
+
+    /// `second` is empty if the packet is not coded.
     fn send_packet(
         &mut self,
-        packet: usize,
-        is_coded: bool,
-        bytes: usize,
-        send: &mut impl FnMut(&[u8]) -> Result<()>,
+        first: &[u8],
+        second: &[u8],
+        send: &mut impl FnMut(&mut [u8]) -> Result<()>,
     ) -> Result<()> {
         let mut done = 0;
-        while done < bytes {
-            let part = (self.record_bytes - self.filled % self.record_bytes).min(bytes - done);
-            let (into, first) =
-                (&mut self.burst[self.filled..][..part], &self.pieces[packet][done..][..part]);
-            xor_of(into, first, if is_coded { &self.pieces[packet + 1][done..] } else { &[] });
+        while done < first.len() {
+            let part = (self.record_bytes - self.filled % self.record_bytes).min(first.len() - done);
+            let into = &mut self.burst[self.filled..][..part];
+            xor_of(into, &first[done..][..part], second.get(done..).unwrap_or_default());
             (self.filled, done) = (self.filled + part, done + part);
             if self.filled.is_multiple_of(self.record_bytes) {
                 self.cipher.seal(&mut self.burst[self.filled - self.record_bytes..self.filled]);
             }
             if self.filled == self.burst.len() {
                 self.filled = 0;
-                send(&self.burst)?;
+                send(&mut self.burst)?;
             }
         }
         Ok(())

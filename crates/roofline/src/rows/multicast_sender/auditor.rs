@@ -5,7 +5,7 @@ use std::{
     fmt,
     io::{ErrorKind, IoSliceMut},
     mem,
-    net::{Ipv4Addr, SocketAddr, SocketAddrV4},
+    net::{Ipv4Addr, SocketAddrV4},
     sync::{
         Mutex, OnceLock,
         atomic::{AtomicBool, Ordering},
@@ -36,7 +36,7 @@ use crate::{bare::Cipher, bench::Bench, corpus::CorpusReader};
 
 const RANGE: &str = "239.192.0.0/16";
 const MAX_GROUPS: u32 = 2048;
-const PORT: u16 = 20_000;
+pub const PORT: u16 = 20_000;
 const THREADS: u32 = 12;
 const CHECK_ONE_BLOCK_IN: u32 = 20;
 /// Linux's default for `net.ipv4.igmp_max_memberships`.
@@ -46,7 +46,7 @@ const BURSTS_A_CALL: usize = 8;
 const MAX_BURST_BYTES: usize = 64 << 10;
 
 pub struct Auditor {
-    pub destinations: Vec<SocketAddr>,
+    pub groups: Groups,
     /// Each hears a part of the groups.
     sockets: Vec<Socket>,
     _members: Vec<Socket>,
@@ -81,8 +81,7 @@ impl Auditor {
             let sockets = (0..THREADS).map(listen).collect::<Result<_>>()?;
             let _members = addresses.chunks(GROUPS_A_SOCKET).map(join).collect::<Result<_>>()?;
             let (sender, expects_blocks, announced) = Default::default();
-            let destinations = addresses.iter().map(|&address| (address, PORT).into()).collect();
-            Ok(Self { destinations, sockets, _members, sender, expects_blocks, announced })
+            Ok(Self { groups, sockets, _members, sender, expects_blocks, announced })
         })
     }
 

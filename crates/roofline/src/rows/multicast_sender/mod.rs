@@ -100,12 +100,13 @@ fn measure(bench: &Bench, sample_bytes: usize, network: Network) -> Result<Figur
         100.0 * timing.repair_share,
     );
     drop(nodes);
-    let heard = bare::rate_when_heard(bench, sample_bytes, network.mtu, &auditor)?;
+    let bare = bare::rate(bench, sample_bytes, network.mtu, &auditor)?;
     drop(auditor);
+    let unheard = bare::rate_unheard(bench, sample_bytes, network.mtu)?;
     Ok(Figure {
         real_bytes_per_s: timing.link_bytes * (1.0 - timing.repair_share) / timing.seconds,
-        bare: bare::rate(bench, sample_bytes, network.mtu)?,
-        remarks: format!("bare {:.1} if heard; {remarks}", heard.bytes_per_s * 8e-9),
+        bare,
+        remarks: format!("bare {:.1} if unheard; {remarks}", unheard.bytes_per_s * 8e-9),
     })
 }
 
