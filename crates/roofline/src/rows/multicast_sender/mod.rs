@@ -6,9 +6,9 @@ mod bare;
 
 use std::{
     path::Path,
-    sync::atomic::{AtomicU64, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -35,6 +35,9 @@ const NULL_THREADS: usize = 4;
 /// The job has each byte of the corpus so many times, unless that makes too many samples to index soon.
 const COPIES: usize = 24;
 const MOST_SAMPLES: usize = 3_000_000;
+const WATCH_LINK_EVERY: Duration = Duration::from_millis(4);
+/// In that time. Reports and probes come to less.
+const STILL_BELOW_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy)]
 struct Network {
@@ -49,6 +52,8 @@ struct Timing {
     link_bytes: f64,
     sender_cpu_s: f64,
     loop_cpu_s: f64,
+    /// Of the time, mostly between two epochs' streams.
+    still_share: f64,
     /// Of the link's bytes, by the master's count.
     repair_share: f64,
 }
@@ -92,10 +97,11 @@ fn measure(bench: &Bench, sample_bytes: usize, network: Network) -> Result<Figur
         anyhow::Ok((timing?, audit, trained))
     })?;
     let remarks = format!(
-        "{:.2} CPU s/GB, {:.1} cores, {:.2} in the loop, {} MB, {:.1}% repair; {audit}; trainers checked {trained}",
+        "{:.2} CPU s/GB, {:.1} cores, {:.2} in the loop, still for {:.0}%, {} MB, {:.1}% repair; {audit}; trainers checked {trained}",
         timing.sender_cpu_s * 1e9 / timing.link_bytes,
         timing.sender_cpu_s / timing.seconds,
         timing.loop_cpu_s / timing.seconds,
+        100.0 * timing.still_share,
         nodes[0].peak_memory_bytes()? / 1_000_000,
         100.0 * timing.repair_share,
     );
@@ -131,14 +137,40 @@ fn time_epochs(bench: &Bench, nulls: &NullWorkers, auditor: &Auditor, nodes: &mu
     auditor.expect_announced_blocks(true);
     let (start, bytes_before, cpu_before) = (Instant::now(), host::link_bytes()?, nodes[0].cpu_s()?);
     let loop_cpu_before = nodes[0].loop_cpu_s()?;
-    while start.elapsed() < bench.duration {
-        nulls.await_release(nodes)?;
-    }
+    let still = time_standstills(|| {
+        while start.elapsed() < bench.duration {
+            nulls.await_release(nodes)?;
+        }
+        Ok(())
+    })?;
     auditor.expect_announced_blocks(false);
     let (seconds, link_bytes) = (start.elapsed().as_secs_f64(), (host::link_bytes()? - bytes_before) as f64);
     let (sender_cpu_s, loop_cpu_s) =
         (nodes[0].cpu_s()? - cpu_before, nodes[0].loop_cpu_s()? - loop_cpu_before);
-    Ok(Timing { seconds, link_bytes, sender_cpu_s, loop_cpu_s, repair_share: repair_share(bench)? })
+    let (still_share, repair_share) = (still.as_secs_f64() / seconds, repair_share(bench)?);
+    Ok(Timing { seconds, link_bytes, sender_cpu_s, loop_cpu_s, still_share, repair_share })
+}
+
+/// For how long the link stood still during `work`.
+fn time_standstills(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
+    let is_over = AtomicBool::new(false);
+    let watch = || {
+        let (mut still, mut before) = (Duration::ZERO, (Instant::now(), host::link_bytes()?));
+        while !is_over.load(Ordering::Relaxed) {
+            thread::sleep(WATCH_LINK_EVERY);
+            let now = (Instant::now(), host::link_bytes()?);
+            if now.1 - before.1 < STILL_BELOW_BYTES {
+                still += now.0 - before.0;
+            }
+            before = now;
+        }
+        Ok(still)
+    };
+    thread::scope(|scope| {
+        let (watcher, outcome) = (scope.spawn(watch), work());
+        is_over.store(true, Ordering::Relaxed);
+        outcome.and(watcher.join().expect("the watcher does not panic"))
+    })
 }
 
 fn repair_share(bench: &Bench) -> Result<f64> {
