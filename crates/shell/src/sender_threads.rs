@@ -41,14 +41,14 @@ impl SenderThreads {
     pub fn start(encoder: &Encoder, encoders: usize, waker: &Arc<Waker>) -> Self {
         let (done, finished) = unbounded();
         let (to_plan, plans) = unbounded::<Box<PlanTask>>();
-        spawn("plan", plans, done.clone(), waker.clone(), |mut task| {
+        spawn("plan", Priority::Kept, plans, done.clone(), waker.clone(), |mut task| {
             task.run();
             Some(Task::Plan(task))
         });
         let (to_encode, batches) = unbounded();
         for _ in 0..encoders {
             let (mut encoder, again) = (encoder.clone(), to_encode.clone());
-            spawn("encode", batches.clone(), done.clone(), waker.clone(), move |batch| {
+            spawn("encode", Priority::Yielding, batches.clone(), done.clone(), waker.clone(), move |batch| {
                 encode(&mut encoder, batch, &again)
             });
         }
@@ -56,10 +56,17 @@ impl SenderThreads {
             let (to_run, tasks) = unbounded();
             for _ in 0..threads {
                 let mut encoder = encoder.clone();
-                spawn(name, tasks.clone(), done.clone(), waker.clone(), move |mut task: Task| {
-                    task.run(&mut encoder);
-                    Some(task)
-                });
+                spawn(
+                    name,
+                    Priority::Yielding,
+                    tasks.clone(),
+                    done.clone(),
+                    waker.clone(),
+                    move |mut task: Task| {
+                        task.run(&mut encoder);
+                        Some(task)
+                    },
+                );
             }
             to_run
         };
@@ -79,9 +86,18 @@ impl SenderThreads {
     }
 }
 
+/// What becomes of a thread's priority once it is busy.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Priority {
+    /// For a thread that all the others wait for.
+    Kept,
+    Yielding,
+}
+
 /// Starts a thread that does `work` on each input, and wakes the event loop for each task that it finishes.
 pub(crate) fn spawn<T: Send + 'static, Done: Send + 'static>(
     name: &str,
+    priority: Priority,
     inputs: Receiver<T>,
     done: Sender<Done>,
     waker: Arc<Waker>,
@@ -93,7 +109,9 @@ pub(crate) fn spawn<T: Send + 'static, Done: Send + 'static>(
             let began = Instant::now();
             // A panic ends the process. A sender that lost a task would look healthy and never finish.
             let outcome = catch_unwind(AssertUnwindSafe(|| work(input)));
-            load.count_task(began);
+            if priority == Priority::Yielding {
+                load.count_task(began);
+            }
             let Some(task) = outcome.unwrap_or_else(|_| std::process::abort()) else { continue };
             if done.send(task).is_err() || waker.wake().is_err() {
                 return;

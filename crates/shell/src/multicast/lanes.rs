@@ -8,7 +8,7 @@ use reshuffle_multicast::datagram::UnsealedBurst;
 use reshuffle_sender::Outlet;
 
 use super::{outlet::MulticastOutlet, sender::MulticastSender};
-use crate::sender_threads::spawn;
+use crate::sender_threads::{Priority, spawn};
 
 /// One core seals and sends 15 to 30 Gbit/s.
 const MAX_LANES: usize = 12;
@@ -31,6 +31,7 @@ impl SendingLanes {
             let (outlet, mut sealed) = (outlet.clone(), Vec::new());
             spawn(
                 "send",
+                Priority::Yielding,
                 batches.clone(),
                 done.clone(),
                 waker.clone(),
