@@ -169,6 +169,11 @@ impl Batch {
             self.weight_bytes = range.bytes.max(LEAST_READ_BYTES);
             return;
         }
+        // Its frames leave as they are made, and nothing is read ahead for it.
+        if self.one_pass.as_ref().is_some_and(|pass| !pass.keeps_frames) {
+            self.weight_bytes = LEAST_READ_BYTES;
+            return;
+        }
         let mut samples = self.items.iter().flat_map(|item| &item.samples);
         self.weight_bytes = 0;
         while self.weight_bytes < AHEAD_BYTES
