@@ -103,27 +103,37 @@ impl Groups {
     }
 }
 
+/// A few vectors' worth.
+type Bits = [u64; 8];
+const BITS: usize = 8 * size_of::<Bits>();
+
 /// Who is in which group, for a sender to choose by.
 pub struct GroupTable {
-    /// For each worker, a bit for each group.
-    joined: Vec<Vec<u64>>,
+    /// The groups, those with the fewest members first.
+    ranked: Vec<GroupIx>,
+    /// For each worker in turn, a bit for each of `ranked`.
+    joined: Vec<Bits>,
     members: Vec<u32>,
 }
 
 impl GroupTable {
     /// Workers are numbered in the order of `names`.
     pub fn new<'a>(groups: &Groups, names: impl IntoIterator<Item = &'a str>) -> Self {
-        let count = usize::from(groups.count());
-        let mut table = Self { joined: Vec::new(), members: vec![0; count] };
-        for name in names {
-            let mut bits = vec![0; count.div_ceil(64)];
-            for group in groups.joined_by(name).into_iter().map(usize::from) {
-                bits[group / 64] |= 1 << (group % 64);
-                table.members[group] += 1;
+        let lists = Vec::from_iter(names.into_iter().map(|name| groups.joined_by(name)));
+        let mut members = vec![0; groups.count().into()];
+        lists.iter().flatten().for_each(|&group| members[usize::from(group)] += 1);
+        let mut ranked = Vec::from_iter(0..groups.count());
+        ranked.sort_by_key(|&group| members[usize::from(group)]);
+        let mut ranks = vec![0; ranked.len()];
+        ranked.iter().enumerate().for_each(|(rank, &group)| ranks[usize::from(group)] = rank);
+        let row = ranked.len().div_ceil(BITS);
+        let mut joined = vec![Bits::default(); lists.len() * row];
+        for (list, bits) in lists.iter().zip(joined.chunks_mut(row)) {
+            for rank in list.iter().map(|&group| ranks[usize::from(group)]) {
+                bits.as_flattened_mut()[rank / 64] |= 1 << (rank % 64);
             }
-            table.joined.push(bits);
         }
-        table
+        Self { ranked, joined, members }
     }
 
     pub fn members_of(&self, group: GroupIx) -> u32 {
@@ -132,19 +142,14 @@ impl GroupTable {
 
     /// Of the groups that all of `receivers` have joined, the one with the fewest members.
     pub fn smallest_with(&self, receivers: &[u16]) -> GroupIx {
-        let mut best = usize::from(EVERYBODY);
-        for word in 0..self.members.len().div_ceil(64) {
-            let each = receivers.iter().map(|&worker| self.joined[usize::from(worker)][word]);
-            let mut shared = each.reduce(|shared, bits| shared & bits).unwrap_or(0);
-            while shared != 0 {
-                let group = word * 64 + shared.trailing_zeros() as usize;
-                if self.members[group] < self.members[best] {
-                    best = group;
-                }
-                shared &= shared - 1;
-            }
-        }
-        best as GroupIx
+        let row = self.ranked.len().div_ceil(BITS);
+        let first_shared = |part: usize| {
+            let each = receivers.iter().map(|&worker| self.joined[usize::from(worker) * row + part]);
+            let shared = each.reduce(|shared, bits| std::array::from_fn(|at| shared[at] & bits[at]))?;
+            let word = shared.iter().position(|&word| word != 0)?;
+            Some(self.ranked[part * BITS + word * 64 + shared[word].trailing_zeros() as usize])
+        };
+        (0..row).find_map(first_shared).unwrap_or(EVERYBODY)
     }
 }
 

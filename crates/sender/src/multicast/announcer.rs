@@ -23,6 +23,8 @@ pub struct Announcer {
     /// To all workers together.
     announced: Throughput,
     batch_bytes: u64,
+    /// The next batch is likely to be as long, and is given that room at once.
+    last_batch_blocks: usize,
     held: FxHashMap<LinkId, Held>,
     /// None of those is due sooner.
     due_at: Option<Time>,
@@ -55,13 +57,17 @@ impl Announcer {
         let held = self.held.entry(link).or_insert_with(|| {
             let due_at = now + self.round_takes.clamp(ANNOUNCE_WITHIN, LONGEST_HOLD);
             self.due_at = Some(self.due_at.map_or(due_at, |other| other.min(due_at)));
-            Held { blocks: Vec::new(), bytes: 0, due_at }
+            Held { blocks: Vec::with_capacity(self.last_batch_blocks), bytes: 0, due_at }
         });
         held.blocks.push(block);
         held.bytes += u64::from(block.block_bytes);
         let is_full =
             held.bytes >= self.batch_bytes.max(ANNOUNCE_AT_BYTES) || held.blocks.len() == MAX_ANNOUNCEMENTS;
-        if is_full { self.take(link) } else { None }
+        if !is_full {
+            return None;
+        }
+        self.last_batch_blocks = held.blocks.len();
+        self.take(link)
     }
 
     pub fn take_due(&mut self, now: Time) -> Vec<(LinkId, Vec<Announcement>)> {

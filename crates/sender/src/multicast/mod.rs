@@ -15,6 +15,7 @@
 //! | `queue` | what goes next, and when |
 //! | `one_pass_pace` | when an encoder may send a batch itself, past that queue |
 //! | `rate` | how fast: the master's share of the cap, or less if the network loses much |
+//! | `position` | which blocks a worker may still ask about, for `rate` |
 //! | `descent` | whether a rate that keeps sinking has to |
 //! | `receiver_pace` | how fast one worker may be sent to |
 //! | `share` | whether that share is used |
@@ -24,6 +25,7 @@ mod datagrams;
 mod departures;
 mod descent;
 mod one_pass_pace;
+mod position;
 mod queue;
 mod rate;
 mod receiver_pace;

@@ -9,7 +9,10 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use reshuffle_node::{LinkId, Time, machine::ms};
 use rustc_hash::FxHashMap;
 
-use super::descent::{Descent, Verdict};
+use super::{
+    descent::{Descent, Verdict},
+    position::Position,
+};
 
 /// The frames that are announced and those that are asked for are compared over this long.
 const INTERVAL: Duration = ms(100);
@@ -75,23 +78,6 @@ pub struct RateController {
     age_announced_at: Time,
     history: BTreeMap<LinkId, Frames>,
     sent_at: Time,
-}
-
-struct Announced {
-    block: u32,
-    was_asked_about: bool,
-    rate: Option<u64>,
-    /// Its worker's [`Position::announced_frames`], with its own.
-    end: u64,
-}
-
-#[derive(Default)]
-struct Position {
-    /// Its recent blocks, in order: the newer ones, and the older.
-    announced: [Vec<Announced>; 2],
-    announced_frames: u64,
-    /// The end of the last block that the worker has asked about. It has evidently dealt with all before that.
-    settled_frames: u64,
 }
 
 /// The latest cuts, until it is known whether they help.
@@ -186,30 +172,15 @@ impl RateController {
 
     pub fn count_announced(&mut self, worker: LinkId, block: u32, frames: u16) {
         let rate = self.bits_per_second();
-        let position = self.positions.entry(worker).or_default();
-        position.announced_frames += u64::from(frames);
-        position.announced[0].push(Announced {
-            block,
-            was_asked_about: false,
-            rate,
-            end: position.announced_frames,
-        });
+        self.positions.entry(worker).or_default().announce(block, frames, rate);
         self.interval.workers.entry(worker).or_default().announced += f64::from(frames);
         self.interval.announced_frames += u64::from(frames);
     }
 
     /// Only a worker's first request for a block counts. It does so when it comes, however long the queues were.
     pub fn count_lost(&mut self, worker: LinkId, block: u32, frames: usize) {
-        let Some(position) = self.positions.get_mut(&worker) else { return };
-        let mut latest_first = position.announced.iter_mut().flat_map(|blocks| blocks.iter_mut().rev());
-        let Some(announced) = latest_first.find(|it| it.block == block).filter(|it| !it.was_asked_about)
-        else {
-            return;
-        };
-        announced.was_asked_about = true;
-        let (rate, end) = (announced.rate, announced.end);
-        let settled_frames = end.saturating_sub(position.settled_frames);
-        position.settled_frames += settled_frames;
+        let first_request = self.positions.get_mut(&worker).and_then(|position| position.settle(block));
+        let Some((settled_frames, rate)) = first_request else { return };
         self.interval.lossy_rate = rate;
         let counts = self.interval.workers.entry(worker).or_default();
         counts.settled += settled_frames as f64;
@@ -225,10 +196,7 @@ impl RateController {
     pub fn adjust(&mut self, now: Time) {
         if now >= self.age_announced_at {
             self.age_announced_at = now + AWAIT_REQUESTS_FOR;
-            for Position { announced, .. } in self.positions.values_mut() {
-                announced.swap(0, 1);
-                announced[0].clear();
-            }
+            self.positions.values_mut().for_each(Position::age);
         }
         if now < self.interval.began_at + INTERVAL || self.interval.announced_frames < LEAST_FRAMES {
             return;
