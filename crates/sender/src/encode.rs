@@ -199,7 +199,7 @@ impl Encoder {
         }
     }
 
-    /// Adds the blocks to the batch, up to the first that fails. They share one buffer.
+    /// Adds the blocks to the batch, up to the first that fails. They share one buffer, and have consecutive numbers.
     fn encode(
         &mut self,
         blocks: &[OpenBlock],
@@ -217,17 +217,17 @@ impl Encoder {
         let kept_bytes = |block: &OpenBlock| if keeps_frames { block.layout.message_bytes() } else { 0 };
         let mut buffer = self.buffers.take(blocks.iter().map(kept_bytes).sum());
         let (mut rest, mut made) = (&mut buffer[..], Vec::with_capacity(blocks.len()));
+        let first = match batch.kind {
+            BatchKind::Reencode { number, .. } => number,
+            _ => self.blocks_made.fetch_add(blocks.len() as u32, Ordering::Relaxed),
+        };
         let outcome = blocks.chunks(BLOCKS_HASHED_TOGETHER).try_for_each(|blocks| {
             let checked = if batch.has_read_ahead() { None } else { self.read_small_samples(blocks) };
             let mut checked = checked.as_deref();
             for block in blocks {
                 let message = rest.split_off_mut(..kept_bytes(block)).expect("the buffer has room for all");
                 let to = Destination { message, bursts: bursts.as_mut() };
-                let number = match batch.kind {
-                    BatchKind::Reencode { number, .. } => number,
-                    _ => self.blocks_made.fetch_add(1, Ordering::Relaxed),
-                };
-                let id = BlockId { sender: self.sender, number };
+                let id = BlockId { sender: self.sender, number: first.wrapping_add(made.len() as u32) };
                 match &mut checked {
                     Some(checked) => block.frame(id, to, &mut self.pieces, |_, offset, into| {
                         assert_eq!(offset, 0, "a small sample is one piece");
@@ -241,6 +241,7 @@ impl Encoder {
             Ok(())
         });
         let mut messages = self.buffers.share(buffer);
+        batch.encoded.reserve_exact(made.len());
         for (block, (id, item)) in blocks.iter().zip(made) {
             batch.encoded.push(EncodedBlock {
                 block: SentBlock::framed(id, block.layout.sharding, messages.split_to(kept_bytes(block))),

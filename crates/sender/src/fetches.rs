@@ -149,12 +149,12 @@ impl FetchServer {
             self.open.remove(&id);
             return;
         };
-        for block in batch.encoded.drain(..) {
+        for block in &batch.encoded {
             let burst = block.burst();
             let bytes = burst.frames.len();
             self.queue.push_ready((id, Answer::Samples(burst)), bytes, is_urgent);
-            repairs.keep(block);
         }
+        repairs.keep(std::mem::take(&mut batch.encoded));
         if batch.is_done() {
             self.queue.push_ready((id, Answer::End), 0, is_urgent);
         } else {

@@ -1,35 +1,51 @@
-//! The latest values by their numbers. They lie in a ring, so adding and dropping them touches memory in order.
+//! The latest values by their numbers. They come in runs, and each run stays in the memory that it came in. So adding one
+//! touches none of its values.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use rustc_hash::FxHashMap;
-
-pub struct Recent<T> {
-    oldest_first: VecDeque<(u32, T)>,
-    /// How many were added before each. Like `dropped`, it wraps.
-    places: FxHashMap<u32, u32>,
-    dropped: u32,
+pub struct Recent<T, Note> {
+    /// By the number of its first value. Numbers wrap.
+    runs: BTreeMap<u32, (Vec<T>, Note)>,
+    oldest_first: VecDeque<u32>,
+    values: usize,
     max_values: usize,
 }
 
-impl<T> Recent<T> {
+impl<T, Note: Copy> Recent<T, Note> {
     pub fn new(max_values: usize) -> Self {
-        Self { oldest_first: VecDeque::new(), places: FxHashMap::default(), dropped: 0, max_values }
+        Self { runs: BTreeMap::new(), oldest_first: VecDeque::new(), values: 0, max_values }
     }
 
-    pub fn insert(&mut self, number: u32, value: T) {
-        if self.oldest_first.len() == self.max_values
-            && let Some((oldest, _)) = self.oldest_first.pop_front()
+    /// The run's values have the numbers from `first` on, and share the `note`.
+    pub fn insert(&mut self, first: u32, run: Vec<T>, note: Note) {
+        while self.values + run.len() > self.max_values
+            && let Some(oldest) = self.oldest_first.pop_front()
         {
-            self.places.remove(&oldest);
-            self.dropped = self.dropped.wrapping_add(1);
+            self.values -= self.runs.remove(&oldest).map_or(0, |(run, _)| run.len());
         }
-        self.places.insert(number, self.dropped.wrapping_add(self.oldest_first.len() as u32));
-        self.oldest_first.push_back((number, value));
+        self.values += run.len();
+        self.values -= self.runs.insert(first, (run, note)).map_or(0, |(run, _)| run.len());
+        self.oldest_first.push_back(first);
     }
 
-    pub fn get_mut(&mut self, number: u32) -> Option<&mut T> {
-        let place = self.places.get(&number)?.wrapping_sub(self.dropped);
-        Some(&mut self.oldest_first[place as usize].1)
+    pub fn get_mut(&mut self, number: u32) -> Option<(&mut T, Note)> {
+        let (&first, _) = self.runs.range(..=number).next_back().or(self.runs.last_key_value())?;
+        let (run, note) = self.runs.get_mut(&first)?;
+        Some((run.get_mut(number.wrapping_sub(first) as usize)?, *note))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_come_in_any_order_may_wrap_and_go_oldest_first() {
+        let mut recent = Recent::new(6);
+        for (first, run) in [(5, "ab"), (u32::MAX, "cde"), (3, "f"), (9, "g")] {
+            recent.insert(first, run.chars().collect(), ());
+        }
+        let found = (0..12).map(|at| recent.get_mut(u32::MAX.wrapping_add(at)).map_or('.', |(it, ())| *it));
+        assert_eq!(String::from_iter(found), "cde.f.....g.");
     }
 }

@@ -34,7 +34,7 @@ pub struct RepairCache {
     /// cold memory.
     link_loses: bool,
     /// Each with when it was made.
-    blocks: Recent<(EncodedBlock, Time)>,
+    blocks: Recent<EncodedBlock, Time>,
     frames: KeptFrames,
     /// As of the last poll.
     now: Time,
@@ -66,15 +66,20 @@ impl RepairCache {
         self.mode = link.repair;
     }
 
-    pub fn keep(&mut self, encoded: EncodedBlock) {
-        if !self.link_loses || !encoded.block.is_repairable() {
+    /// Takes the blocks of a batch's turn, whose numbers are consecutive.
+    pub fn keep(&mut self, mut turn: Vec<EncodedBlock>) {
+        if !self.link_loses || !turn.iter().any(|it| it.block.is_repairable()) {
             return;
         }
-        let (number, bytes) = (encoded.block.id.number, encoded.block.message().len());
-        self.blocks.insert(number, (encoded, self.now));
-        if bytes > 0 {
-            self.count_frames(number, bytes);
+        for EncodedBlock { block, .. } in &mut turn {
+            if !block.is_repairable() {
+                block.drop_frames();
+            } else if !block.message().is_empty() {
+                self.frames.add(self.now, block.id.number, block.message().len());
+            }
         }
+        self.blocks.insert(turn[0].block.id.number, turn, self.now);
+        self.age(self.now);
     }
 
     /// Counts a block's frames against the limit, and drops the oldest blocks' frames to keep it.
@@ -102,7 +107,8 @@ impl RepairCache {
         out: &mut Outbox,
     ) {
         self.link_loses = true;
-        let Some((EncodedBlock { block, item, .. }, _)) = self.blocks.get_mut(request.block.number) else {
+        let kept = self.blocks.get_mut(request.block.number).filter(|(it, _)| it.block.is_repairable());
+        let Some((EncodedBlock { block, item, .. }, _)) = kept else {
             tracing::debug!(block = request.block.number, "cannot repair a block that is no longer kept");
             return transport.end_repair(asker, request.block, out);
         };
@@ -138,7 +144,7 @@ impl RepairCache {
             tracing::debug!(block = number, "will encode a block again for a repair");
             let (EncodedBlock { item, stripe, mtu, payload_bytes, .. }, made_at) =
                 self.blocks.get_mut(number).expect("it is kept");
-            self.frames.count_miss(self.now - *made_at, *payload_bytes as usize);
+            self.frames.count_miss(self.now - made_at, *payload_bytes as usize);
             let kind = BatchKind::Reencode { number, stripe: *stripe };
             let mut batch = Batch::new(kind, [Item { span: None, ..item.clone() }].into());
             batch.mtu = *mtu;

@@ -170,12 +170,10 @@ impl StreamSender {
             batch.one_pass.take().map_or(0, |pass| self.end_one_pass(now, chunk, pass, transport, out));
         let Some(assignment) = self.assignment_with(chunk) else { return sent_bytes };
         assignment.record_encoded(chunk, if has_left { 0 } else { batch.encoded.len() }, batch.is_done());
-        for block in batch.encoded.drain(..) {
-            if !has_left {
-                self.push_ready(chunk, block.burst());
-            }
-            repairs.keep(block);
+        if !has_left {
+            batch.encoded.iter().for_each(|block| self.push_ready(chunk, block.burst()));
         }
+        repairs.keep(std::mem::take(&mut batch.encoded));
         if !batch.is_done() {
             self.queue.resume(batch);
         }
