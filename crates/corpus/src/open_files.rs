@@ -19,7 +19,7 @@ use rustix::{
     fs::{Advice, fadvise},
     process::{Resource, getrlimit},
 };
-use twox_hash::XxHash3_64;
+use twox_hash::XxHash3_128;
 
 const CLOSE_AFTER: Duration = Duration::from_millis(200);
 const MOST_FILES: u64 = 4096;
@@ -28,12 +28,17 @@ const DESCRIPTORS_PER_FILE: u64 = 8;
 
 pub struct OpenFiles(LazyLock<Arc<Slots>>);
 
-/// A direct-mapped cache: a name's hash picks its one slot.
+/// A two-way set-associative cache: a name's hash picks a pair of slots.
 struct Slots {
-    slots: Vec<Mutex<Option<OpenFile>>>,
+    pairs: Vec<Pair>,
     will_close: AtomicBool,
     unshared: Arc<()>,
 }
+
+/// It fills one cache line, which is all that a look-up touches. The newer file comes first.
+#[derive(Default)]
+#[repr(align(64))]
+struct Pair(Mutex<[Option<OpenFile>; 2]>);
 
 pub struct UnsharedFile {
     pub file: Arc<File>,
@@ -41,18 +46,19 @@ pub struct UnsharedFile {
 }
 
 struct OpenFile {
-    name: Vec<u8>,
+    name: NameHash,
     file: Arc<File>,
 }
+
+type NameHash = [u8; 16];
 
 impl OpenFiles {
     pub fn new() -> Self {
         Self(LazyLock::new(|| {
             let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-            let slots =
-                (0..(descriptors / DESCRIPTORS_PER_FILE).clamp(1, MOST_FILES)).map(|_| Mutex::default());
+            let pairs = (descriptors / DESCRIPTORS_PER_FILE).clamp(2, MOST_FILES) / 2;
             Arc::new(Slots {
-                slots: slots.collect(),
+                pairs: (0..pairs).map(|_| Pair::default()).collect(),
                 will_close: AtomicBool::new(false),
                 unshared: Arc::default(),
             })
@@ -60,12 +66,20 @@ impl OpenFiles {
     }
 
     pub fn get_or_open(&self, name: &[u8], open: impl FnOnce() -> Option<File>) -> Option<Arc<File>> {
-        if let Some(open) = self.slot_of(name).as_ref().filter(|open| open.name == name) {
+        let (name, pair) = self.pair_of(name);
+        if let Some(open) = lock(pair).iter().flatten().find(|open| open.name == name) {
             return Some(open.file.clone());
         }
         let file = Arc::new(open()?);
         // Closed only after the lock is released, since that may wait for a file server.
-        let _replaced = self.slot_of(name).replace(OpenFile { name: name.into(), file: file.clone() });
+        let _replaced = {
+            let slots = &mut *lock(pair);
+            // Another thread may have opened the same file meanwhile.
+            if slots[0].as_ref().is_some_and(|open| open.name != name) {
+                slots.swap(0, 1);
+            }
+            slots[0].replace(OpenFile { name, file: file.clone() })
+        };
         self.close_soon();
         Some(file)
     }
@@ -73,16 +87,18 @@ impl OpenFiles {
     /// Opens a file that only its caller will read, unless as many of those are open as there are slots.
     pub fn open_unshared(&self, open: impl FnOnce() -> Option<File>) -> Option<UnsharedFile> {
         let _counted =
-            Some(self.0.unshared.clone()).filter(|it| Arc::strong_count(it) <= self.0.slots.len())?;
+            Some(self.0.unshared.clone()).filter(|it| Arc::strong_count(it) <= 2 * self.0.pairs.len())?;
         Some(UnsharedFile { file: Arc::new(open()?), _counted })
     }
 
     pub fn forget(&self, name: &[u8]) {
-        let _forgotten = self.slot_of(name).take();
+        let (name, pair) = self.pair_of(name);
+        let _forgotten = lock(pair).each_mut().map(|slot| slot.take_if(|open| open.name == name));
     }
 
-    fn slot_of(&self, name: &[u8]) -> MutexGuard<'_, Option<OpenFile>> {
-        lock(&self.0.slots[XxHash3_64::oneshot(name) as usize % self.0.slots.len()])
+    fn pair_of(&self, name: &[u8]) -> (NameHash, &Pair) {
+        let hash = XxHash3_128::oneshot(name);
+        (hash.to_le_bytes(), &self.0.pairs[hash as usize % self.0.pairs.len()])
     }
 
     fn close_soon(&self) {
@@ -103,14 +119,14 @@ impl OpenFiles {
 impl Slots {
     fn close_all(&self) {
         self.will_close.store(false, Ordering::SeqCst);
-        for slot in &self.slots {
-            let _closed = lock(slot).take();
+        for pair in &self.pairs {
+            let _closed = std::mem::take(&mut *lock(pair));
         }
     }
 }
 
-fn lock<T>(slot: &Mutex<T>) -> MutexGuard<'_, T> {
-    slot.lock().unwrap_or_else(PoisonError::into_inner)
+fn lock(pair: &Pair) -> MutexGuard<'_, [Option<OpenFile>; 2]> {
+    pair.0.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Has the kernel start to read these bytes into its cache.

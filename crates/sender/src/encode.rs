@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU32, AtomicU64, Ordering},
+    atomic::{AtomicU32, Ordering},
 };
 
 use reshuffle_multicast::framing::{header_digest, shard_limit};
@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 use super::{
     batch::{AHEAD_BYTES, Batch, BatchKind, EncodedBlock, Item, PartialItem},
     one_pass::{BurstWriter, MOST_DATAGRAMS, Outlet},
+    watchdog::Progress,
 };
 
 /// A batch goes back to the event loop once it has made so much, so that a huge sample never sits in memory whole.
@@ -42,7 +43,7 @@ pub struct Encoder {
     corpus: Arc<dyn Corpus>,
     sender: Incarnation,
     blocks_made: Arc<AtomicU32>,
-    reads_made: Arc<AtomicU64>,
+    progress: Arc<Progress>,
     /// Each thread that is inside a call to the corpus holds a weak reference to this.
     in_a_call: Arc<()>,
     buffers: Pool,
@@ -98,14 +99,14 @@ impl OpenBlock<'_> {
 
 impl Encoder {
     pub fn new(corpus: Arc<dyn Corpus>, sender: Incarnation) -> Self {
-        let (blocks_made, reads_made, in_a_call) = Default::default();
+        let (blocks_made, progress, in_a_call) = Default::default();
         let pieces =
             PieceBuffer::of_at_most(if corpus.is_on_disk() { PIECE_BUFFER_BYTES } else { REMOTE_ITEM_BYTES });
         Self {
             corpus,
             sender,
             blocks_made,
-            reads_made,
+            progress,
             in_a_call,
             buffers: Pool::keeping(BUFFER_POOL_BYTES),
             pieces,
@@ -124,11 +125,10 @@ impl Encoder {
         self.outlet.is_some() && self.corpus.is_on_disk() && !self.reads_ahead()
     }
 
-    /// By all clones together. Absent while only a remote corpus's requests are awaited, which time out by themselves.
+    /// A number that has changed since the last call if any clone has ended a read. Absent while only a remote corpus's requests are awaited, which time out by themselves.
     /// A call to such a corpus can still hang, on this machine's copies or its manifest.
     pub fn reads_made(&self) -> Option<u64> {
-        (!self.reads_ahead() || Arc::weak_count(&self.in_a_call) > 0)
-            .then(|| self.reads_made.load(Ordering::Relaxed))
+        (!self.reads_ahead() || Arc::weak_count(&self.in_a_call) > 0).then(|| self.progress.look())
     }
 
     pub(super) fn corpus(&self) -> &dyn Corpus {
@@ -148,7 +148,7 @@ impl Encoder {
             let samples = Vec::from_iter(batch.items.iter().map(|item| item.samples[0]));
             let done = move |reads: RangeReads| then(Batch { ahead: reads.into(), ..batch });
             line_up.recent_reads.read(&*line_up.corpus, piece, bytes, samples, Box::new(done));
-            self.reads_made.fetch_add(1, Ordering::Relaxed);
+            self.progress.note();
             return None;
         }
         let Some(corpus) = self.corpus.remote() else { return Some(batch) };
@@ -173,7 +173,7 @@ impl Encoder {
             then(batch);
         };
         corpus.read_ahead(&samples, Box::new(done));
-        self.reads_made.fetch_add(1, Ordering::Relaxed);
+        self.progress.note();
         None
     }
 
@@ -211,7 +211,7 @@ impl Encoder {
             for sample in bits(layout.summed) {
                 readers[sample].prefetch(layout.header.span(sample));
             }
-            self.reads_made.fetch_add(1, Ordering::Relaxed);
+            self.progress.note();
         }
         let keeps_frames = bursts.as_ref().is_none_or(BurstWriter::keeps_frames);
         let kept_bytes = |block: &OpenBlock| if keeps_frames { block.layout.message_bytes() } else { 0 };
@@ -272,7 +272,7 @@ impl Encoder {
         for (label, reader) in samples() {
             let into = rest.split_off_mut(..label.size as usize)?;
             reader.read_at(0, into).ok()?;
-            self.reads_made.fetch_add(1, Ordering::Relaxed);
+            self.progress.note();
             each.push(&*into);
         }
         hash_each(&each).into_iter().eq(samples().map(|(label, _)| label.hash)).then_some(bytes)
@@ -296,7 +296,7 @@ impl Encoder {
                 Some((_, bytes)) => into.copy_from_slice(&bytes[offset as usize..][..into.len()]),
                 None => block.readers[sample].read_at(offset, into)?,
             }
-            self.reads_made.fetch_add(1, Ordering::Relaxed);
+            self.progress.note();
             let label = &header.labels[sample];
             let may_be_intact = if into.len() as u64 == label.size {
                 label.matches(into)

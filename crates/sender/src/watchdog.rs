@@ -1,11 +1,35 @@
 //! Notices that reads hang, as on a dead mount. The event loop would go on for ever, and look healthy.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use reshuffle_node::{Time, machine::ms};
 
 const FIRST_PATIENCE: Duration = ms(30_000);
 const MOST_PATIENCE: Duration = ms(480_000);
+
+/// Shows one thread that others are getting on. Only the first read after each look writes to it, since a count of every
+/// read would pass its cache line from core to core.
+#[derive(Default)]
+pub struct Progress(AtomicU64);
+
+impl Progress {
+    pub fn note(&self) {
+        if self.0.load(Relaxed) & 1 == 0 {
+            self.0.fetch_or(1, Relaxed);
+        }
+    }
+
+    /// A number that has changed if anything was noted since the last look.
+    pub fn look(&self) -> u64 {
+        match self.0.load(Relaxed) {
+            even if even & 1 == 0 => even,
+            _ => self.0.fetch_add(1, Relaxed) + 1,
+        }
+    }
+}
 
 pub struct ReadWatchdog {
     /// What is read.
@@ -24,7 +48,7 @@ impl ReadWatchdog {
         Self { subject, patience: FIRST_PATIENCE, reads_made: 0, waiting_since: None, hangs: false }
     }
 
-    /// Takes the count of reads that have ended. It is absent while none is under way.
+    /// Takes a number that changes when reads end. It is absent while none is under way.
     pub fn watch(&mut self, now: Time, reads_made: Option<u64>) {
         let since = self.waiting_since.filter(|_| reads_made == Some(self.reads_made));
         self.waiting_since = reads_made.map(|_| since.unwrap_or(now));
