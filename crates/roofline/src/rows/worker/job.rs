@@ -32,6 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 #[derive(Clone, Copy)]
 pub enum Transport {
     Relay,
+    Multicast,
     Peers,
 }
 
@@ -56,6 +57,7 @@ impl<'a> Job<'a> {
     ) -> Result<Self> {
         let (workers, real_workers, relays, settings) = match transport {
             Transport::Relay => (8, 1, RELAYS, "--scheme ring"),
+            Transport::Multicast => (8, 1, 0, "--scheme ring --transport multicast --mtu 9000"),
             Transport::Peers => (3, 3, 0, "--transport peers --spare 1"),
         };
         let (folder, worker_dir) = (bench.folder(Medium::Memory)?, bench.folder(medium)?);

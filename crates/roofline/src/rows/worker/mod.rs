@@ -25,6 +25,11 @@ pub fn coded(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     steady(bench, sample_bytes, Transport::Relay, Medium::Memory)
 }
 
+/// Its bare loop is that of [`coded`], which takes the same packets from a connection.
+pub fn under_multicast(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
+    steady(bench, sample_bytes, Transport::Multicast, Medium::Memory)
+}
+
 pub fn between_peers(bench: &Bench, sample_bytes: usize) -> Result<Figure> {
     steady(bench, sample_bytes, Transport::Peers, Medium::Memory)
 }
@@ -79,7 +84,7 @@ fn steady(bench: &Bench, sample_bytes: usize, transport: Transport, medium: Medi
             Ok((bytes / seconds, slice_bytes as f64 / bytes - 1.0, job.remarks(cpu_s, bytes)?))
         })?;
     let duties = match transport {
-        Transport::Relay => Duties::Decoding,
+        Transport::Relay | Transport::Multicast => Duties::Decoding,
         Transport::Peers => Duties::Serving { read_back },
     };
     Ok(Figure { real_bytes_per_s, bare: bare::worker(bench, sample_bytes, duties, medium)?, remarks })
