@@ -117,7 +117,7 @@ struct Interval {
 #[derive(Clone, Copy, Default)]
 struct Frames {
     announced: f64,
-    /// Those that requests have passed. Unlike the announced ones, they are the very frames that were lost or not.
+    /// The frames that requests have passed. Unlike the announced ones, they are the very frames that were lost or not.
     settled: f64,
     lost: f64,
 }

@@ -52,9 +52,9 @@ struct Timing {
     link_bytes: f64,
     sender_cpu_s: f64,
     loop_cpu_s: f64,
-    /// Of the time, mostly between two epochs' streams.
+    /// The share of the time, which is mostly between two epochs' streams.
     still_share: f64,
-    /// Of the link's bytes, by the master's count.
+    /// The share of the link's bytes, by the master's count.
     repair_share: f64,
 }
 
