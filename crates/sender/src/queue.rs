@@ -68,6 +68,11 @@ impl<T> SendQueue<T> {
         self.waiting.len() < pool.width().max(self.encoding)
     }
 
+    /// How many batches the pool has yet to be given.
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn appetite(&self) -> Appetite {
         Appetite { batches: self.encoding, batch_bytes: self.sent.batch_bytes() }
     }

@@ -25,6 +25,8 @@ const URGENT_IN_A_ROW: usize = 2;
 
 /// Batches that encoders send cannot be held back once the pool has them. So it has only so many times its width.
 const ONE_PASS_WIDTHS: usize = 2;
+/// While they do, the next plan is begun at the latest when only so many times that width of batches wait.
+const PLANNED_WIDTHS: usize = 3 * ONE_PASS_WIDTHS;
 
 pub struct StreamSender {
     /// Absent until the master names its first goal.
@@ -32,6 +34,10 @@ pub struct StreamSender {
     chunks_assigned: u64,
     planner: Planner,
     queue: SendQueue<(ChunkId, Burst)>,
+    /// How many batches the last plan made.
+    planned_batches: usize,
+    /// Whether the last batch that came back had left in one pass.
+    is_in_one_pass: bool,
 }
 
 impl StreamSender {
@@ -42,6 +48,8 @@ impl StreamSender {
             chunks_assigned: 0,
             planner,
             queue: SendQueue::new(FairQueue::new(URGENT_IN_A_ROW)),
+            planned_batches: 0,
+            is_in_one_pass: false,
         }
     }
 
@@ -114,7 +122,7 @@ impl StreamSender {
                 Departure::InOnePass | Departure::Later => false,
             }
         });
-        if self.queue.is_running_low(pool)
+        if self.needs_a_plan(pool)
             && let Some(assignment) = &self.assignment
             && let Some(task) = self.planner.start(assignment, line_up, self.queue.appetite())
         {
@@ -124,15 +132,24 @@ impl StreamSender {
 
     /// The batches' frames will fit `mtu`, if there is one.
     pub fn planned(&mut self, task: PlanTask, mtu: Option<u16>, is_lossless: bool) {
+        self.planned_batches = 0;
         for PlannedSegment { chunk, segment, mut batches } in self.planner.finish(task) {
             for batch in &mut batches {
                 (batch.mtu, batch.is_lossless) = (mtu, is_lossless);
             }
             if let Some(assignment) = self.assignment_with(chunk) {
                 assignment.record_planned(chunk, segment, batches.len());
+                self.planned_batches += batches.len();
                 self.queue.add(batches);
             }
         }
+    }
+
+    /// A plan is at least a segment. On the fastest links that may take half as long to plan as to send, so each is made
+    /// while the whole of the one before is sent.
+    fn needs_a_plan(&self, pool: &dyn TaskPool) -> bool {
+        let lead = self.planned_batches.max(PLANNED_WIDTHS * pool.width());
+        self.queue.is_running_low(pool) || self.is_in_one_pass && self.queue.waiting() < lead
     }
 
     /// Returns the bytes that the encoder has sent. Its blocks are announced unless their chunk has been abandoned.
@@ -166,6 +183,7 @@ impl StreamSender {
     ) -> u64 {
         self.queue.take_back(&batch);
         let has_left = batch.one_pass.is_some();
+        self.is_in_one_pass = has_left;
         let sent_bytes =
             batch.one_pass.take().map_or(0, |pass| self.end_one_pass(now, chunk, pass, transport, out));
         let Some(assignment) = self.assignment_with(chunk) else { return sent_bytes };

@@ -1,8 +1,10 @@
 //! A multicast sender on a link so fast that its encoders send. The test plays its master, workers, sockets and clock.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet, VecDeque},
     net::Ipv4Addr,
+    rc::Rc,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -113,7 +115,19 @@ impl Outlet for Wire {
     }
 }
 
-struct AtOnce(Encoder, VecDeque<Task>);
+/// Runs each task at once, and hands a plan back only after the clock's `plan_takes`.
+struct AtOnce {
+    encoder: Encoder,
+    clock: Rc<Clock>,
+    done: VecDeque<Task>,
+    plan: Option<(Time, Task)>,
+}
+
+#[derive(Default)]
+struct Clock {
+    now: Cell<Time>,
+    plan_takes: Cell<Duration>,
+}
 
 impl TaskPool for AtOnce {
     fn width(&self) -> usize {
@@ -121,16 +135,19 @@ impl TaskPool for AtOnce {
     }
 
     fn can_send(&self) -> bool {
-        self.0.can_send()
+        self.encoder.can_send()
     }
 
     fn submit(&mut self, mut task: Task) {
-        task.run(&mut self.0);
-        self.1.push_back(task);
+        task.run(&mut self.encoder);
+        match task {
+            Task::Plan(_) => self.plan = Some((self.clock.now.get() + self.clock.plan_takes.get(), task)),
+            _ => self.done.push_back(task),
+        }
     }
 
     fn finished(&mut self) -> Option<Task> {
-        self.1.pop_front()
+        self.done.pop_front().or_else(|| Some(self.plan.take_if(|(at, _)| *at <= self.clock.now.get())?.1))
     }
 }
 
@@ -138,6 +155,7 @@ struct Rig {
     sender: Sender,
     out: Outbox,
     now: Time,
+    clock: Rc<Clock>,
     corpus: Arc<SmallCorpus>,
     wire: Arc<Wire>,
     /// The digest of each block's header, by its number.
@@ -168,12 +186,15 @@ impl Rig {
             sizes: sizes.clone(),
             memory: Memory { bytes: u64::MAX },
         };
-        let sender = Sender::new(config, Box::new(AtOnce(encoder, VecDeque::new())));
+        let clock = Rc::new(Clock::default());
+        let pool = AtOnce { encoder, clock: clock.clone(), done: VecDeque::new(), plan: None };
+        let sender = Sender::new(config, Box::new(pool));
         let (out, now, announced, announced_bytes) = Default::default();
         let mut rig = Self {
             sender,
             out,
             now,
+            clock,
             corpus,
             wire,
             announced,
@@ -244,6 +265,7 @@ impl Rig {
         let (end, bytes_before) = (self.now + time, self.wire_bytes());
         while self.now < end {
             self.now += TICK;
+            self.clock.now.set(self.now);
             self.sender.poll(self.now, &mut self.out);
             for action in std::mem::take(&mut self.out.actions) {
                 match action {
@@ -281,6 +303,14 @@ fn encoders_fill_the_cap_keep_to_it_and_stop_for_workers_that_are_behind() {
     rig.workers_keep_up = false;
     rig.run_for(ms(50));
     assert_eq!(rig.run_for(ms(100)), 0);
+}
+
+#[test]
+fn encoders_fill_the_cap_though_planning_takes_half_as_long_as_sending() {
+    let mut rig = Rig::at_full_speed(9000);
+    rig.clock.plan_takes.set(ms(5));
+    let share = 8.0 * rig.run_for(ms(50)) as f64 / 0.05 / BITS_PER_SECOND as f64;
+    assert!(share > 0.97, "{share} of the cap");
 }
 
 #[test]
