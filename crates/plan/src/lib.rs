@@ -125,3 +125,9 @@ fn in_training_order<T: Ord + Copy + Send>(
     RandomKey::new(spec.seed, "order").named(worker).with(epoch).shuffle(&mut slice);
     slice
 }
+
+/// Whether the variable `TRY` has this letter.
+pub fn trying(letter: char) -> bool {
+    static LETTERS: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRY").unwrap_or_default());
+    LETTERS.contains(letter)
+}

@@ -170,7 +170,7 @@ impl Batch {
             return;
         }
         // Its frames leave as they are made, and nothing is read ahead for it.
-        if self.one_pass.as_ref().is_some_and(|pass| !pass.keeps_frames) {
+        if self.one_pass.as_ref().is_some_and(|pass| !pass.keeps_frames) && !reshuffle_plan::trying('w') {
             self.weight_bytes = LEAST_READ_BYTES;
             return;
         }

@@ -207,7 +207,7 @@ impl Encoder {
         mut bursts: Option<BurstWriter>,
     ) -> Result<(), ReadError> {
         // The disk then has all of the turn's reads in its queue at once.
-        for OpenBlock { layout, readers } in blocks {
+        for OpenBlock { layout, readers } in blocks.iter().filter(|_| !reshuffle_plan::trying('a')) {
             for sample in bits(layout.summed) {
                 readers[sample].prefetch(layout.header.span(sample));
             }

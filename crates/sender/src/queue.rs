@@ -65,7 +65,7 @@ impl<T> SendQueue<T> {
 
     /// Whether fewer batches wait than the pool has, or should have.
     pub fn is_running_low(&self, pool: &dyn TaskPool) -> bool {
-        self.waiting.len() < pool.width().max(self.encoding)
+        self.waiting.len() < pool.width().max(self.encoding) * if reshuffle_plan::trying('c') { 3 } else { 1 }
     }
 
     pub fn appetite(&self) -> Appetite {

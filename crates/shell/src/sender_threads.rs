@@ -109,7 +109,7 @@ pub(crate) fn spawn<T: Send + 'static, Done: Send + 'static>(
             let began = Instant::now();
             // A panic ends the process. A sender that lost a task would look healthy and never finish.
             let outcome = catch_unwind(AssertUnwindSafe(|| work(input)));
-            if priority == Priority::Yielding {
+            if priority == Priority::Yielding || std::env::var("TRY").is_ok_and(|it| it.contains('p')) {
                 load.count_task(began);
             }
             let Some(task) = outcome.unwrap_or_else(|_| std::process::abort()) else { continue };

@@ -29,6 +29,8 @@ use crate::{
     mount::without_blocking,
 };
 
+thread_local!(static IS_ENCODER: bool = std::thread::current().name() == Some("encode"));
+
 /// One source of a mixture.
 #[derive(Clone)]
 pub struct Part {
@@ -321,6 +323,11 @@ impl Manifest {
         }
         match self.origin().computed() {
             Some(synthetic) => Ok(Entry::generated(synthetic, sample.0)),
+            None if reshuffle_plan::trying('m') && IS_ENCODER.with(|it| *it) => {
+                static ALL: OnceLock<Vec<u8>> = OnceLock::new();
+                let (all, width) = (ALL.get_or_init(|| self.slots(0..self.sizes().all_samples()).unwrap()), self.0.summary.slot_bytes);
+                self.entry_in(&all[sample.0 as usize * width..][..width], sample)
+            }
             None => self.entry_in(&self.slots(sample.0..sample.0 + 1)?, sample),
         }
     }

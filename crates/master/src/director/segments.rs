@@ -70,6 +70,9 @@ struct Silence {
 impl SegmentScheduler {
     /// `stream_bytes` need only be a rough guess.
     pub fn new(stream_bytes: u64) -> Self {
+        if reshuffle_plan::trying('c') {
+            return Self::with(segments_in(CHUNK_BYTES, stream_bytes), 96);
+        }
         Self::with(segments_in(CHUNK_BYTES, stream_bytes), CHUNKS_A_SENDER)
             .keeping_in_hand(LEAST_IN_HAND_BYTES, stream_bytes)
     }

@@ -69,8 +69,13 @@ impl MulticastSender {
         datagram_bytes: usize,
         longest_wait: Duration,
     ) -> io::Result<()> {
-        let next_socket =
-            || &self.sockets[self.bursts_sent.fetch_add(1, Ordering::Relaxed) % self.sockets.len()];
+        static OWN: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRY").is_ok_and(|it| it.contains('s')));
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static AT: std::cell::Cell<usize> = std::cell::Cell::new(if std::thread::current().name() == Some("encode") { 2 * THREADS.fetch_add(1, Ordering::Relaxed) } else { 0 }));
+        let next_socket = || {
+            let at = if *OWN { AT.replace(AT.get() ^ 1) } else { self.bursts_sent.fetch_add(1, Ordering::Relaxed) };
+            &self.sockets[at % self.sockets.len()]
+        };
         let (mut socket, mut tries) = (next_socket(), 1);
         while !burst.is_empty() {
             let segments = self.offload.max_gso_segments();

@@ -106,6 +106,9 @@ fn measure(bench: &Bench, sample_bytes: usize, network: Network) -> Result<Figur
         100.0 * timing.repair_share,
     );
     drop(nodes);
+    if reshuffle_plan::trying('q') {
+        return Ok(Figure { real_bytes_per_s: timing.link_bytes * (1.0 - timing.repair_share) / timing.seconds, bare: Default::default(), remarks });
+    }
     let bare = bare::rate(bench, sample_bytes, network.mtu, &auditor)?;
     drop(auditor);
     let unheard = bare::rate_unheard(bench, sample_bytes, network.mtu)?;
