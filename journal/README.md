@@ -46,6 +46,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Lost frames: parity against resending](parity-against-resending.md): making lost frames good
 - [Multicast: the groups, the datagram, and the transport](multicast.md): the design
 - [One multicast sender at the roofline](one-multicast-sender.md): lanes, windows sized in time, and parity by FFT
+- [The multicast sender against a bare loop with listeners](a-bare-loop-with-listeners.md): the yardstick, planning ahead, and what bounds short samples
 - [Reading, hashing and sending in one pass](one-pass.md): what that gains, and why 100 Gbit/s is still missed
 - [Multicast, read by a second person and measured](multicast-reviewed.md): its review and its figures
 - [Workers that pass samples on](peers.md): copying from a sample's last owner
