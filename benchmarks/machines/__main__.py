@@ -42,7 +42,7 @@ def parse_args():
     # to 3.5 s, on one machine). See journal/on-real-machines.md and journal/electing-through-etcd.md.
     parser.add_argument("--credentials", help="[default: no TLS]")
     parser.add_argument("--etcd", metavar="URLS", help="one that is already running; several masters need it")
-    for role, port in [("observer", 7300), ("master", 7400), ("relay", 8400), ("bare", 9400)]:
+    for role, port in [("observer", 7300), ("master", 7400), ("relay", 8400), ("store", 9000), ("bare", 9400)]:
         parser.add_argument(f"--{role}-port", type=int, default=port, metavar="PORT")
 
     roles = parser.add_argument_group(
@@ -52,6 +52,7 @@ def parse_args():
     for role in ("masters", "senders", "relays", "hosts"):
         names = {"metavar": "MACHINES", "type": lambda text: text.split(","), "default": []}
         roles.add_argument(f"--{role}", required=role != "relays", **names)
+    roles.add_argument("--stores", help="they serve the synthetic corpus as a bucket: see bucket.py", **names)
     roles.add_argument("--workers", type=int, help="in all; they are dealt to the hosts [default: one each]")
     for role in ("sender", "worker"):
         roles.add_argument(f"--{role}-flags", metavar="'FLAGS'", type=shlex.split, default=[])
@@ -93,7 +94,7 @@ def parse_args():
     args.master_flags = master_flags
     args.workers = args.workers or len(args.hosts)
     args.dir = args.dir.absolute() / args.job
-    args.machines = {*args.masters, *args.senders, *args.relays, *args.hosts}
+    args.machines = {*args.masters, *args.senders, *args.relays, *args.hosts, *args.stores}
     return args
 
 

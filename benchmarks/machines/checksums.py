@@ -49,7 +49,7 @@ def count_wrong(corpus: str, numbers: numpy.ndarray, read: list[bytes]) -> int:
     )
 
 
-def read_slice(socket: Path, corpus: str, epoch: int, stripe: tuple[int, int]) -> dict[str, Any]:
+def read_slice(socket: Path, corpus: str, epoch: int, stripe: tuple[int, int], discard: bool) -> dict[str, Any]:
     """Asks for the epoch and reads all of it. `stripe` is this trainer's part in summing up the corpus."""
     samples, size, _, _ = synthetic_settings(corpus)
     batch, reads = min(max(BATCH_BYTES // size, 1), BATCH), Counter[str]()
@@ -65,6 +65,8 @@ def read_slice(socket: Path, corpus: str, epoch: int, stripe: tuple[int, int]) -
                 reads[bin_of(time.perf_counter() - asked_at)] += 1
                 wrong += count_wrong(corpus, numbers[first : first + batch], read)
                 read_bytes += sum(map(len, read))
+                if discard:
+                    part.discard(range(start + first, start + first + len(read)))
         return {
             "epoch": part.epoch,
             "members": len(part.members),

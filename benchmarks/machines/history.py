@@ -52,6 +52,7 @@ class History:
             self.lines[line["kind"]].append(line)
         (start,) = self.lines["start"]
         self.corpus, self.hosts = start["corpus"], start["hosts"]
+        self.cap: int | None = status["link"]["bits_per_second"]
         self.bare = {it["machine"]: it for it in self.lines["bare"] if it["loops"]}
         self.usage, self.logs = self._by("usage", "machine"), self._by("log", "worker")
         self.slices = {(it["epoch"], it["worker"]): it for it in self.lines["summed"]}

@@ -33,7 +33,7 @@ class LocalNodes:
         self.logs = {name: worker_log.WorkerLog(args.dir / args.me / f"{name}.log") for name in workers}
         for node in mine:
             log = self.logs[node.name].path if node.name in workers else None
-            self._running.start(node.name, nodes.command(args, node), log=log)
+            self._running.start(node.name, nodes.command(args, node), log=log, variables=node.variables)
 
     def look(self) -> tuple[dict[str, int], dict[str, Any]]:
         """The status of each node that has ended by itself since the last look, and the others' usage."""
@@ -137,5 +137,6 @@ def sum_up(args: Namespace, record: SentRecord, processes: LocalNodes, worker: s
                 time.sleep(args.replace_after_s)
                 processes.replace(worker)
                 record.write("replaced", worker=worker, epoch=epoch)
-            read = pool.apply(checksums.read_slice, [socket, args.corpus, epoch, (number, args.workers)])
+            stripe = number, args.workers
+            read = pool.apply(checksums.read_slice, [socket, args.corpus, epoch, stripe, args.discard])
             record.write("summed", worker=worker, **read)

@@ -1,4 +1,4 @@
-"""When the master first showed each worker as having come so far in each epoch."""
+"""When the master first showed each worker as having come so far in each epoch, and the link's bytes."""
 
 from typing import Any
 
@@ -22,6 +22,7 @@ class MilestoneRecorder:
                 (worker["asking"], "asked", True),
             ]
             reached += [(of, name, worker["name"]) for of, name, holds in states if holds and of is not None]
+        self._record.write("link", epoch=epoch, bytes=status["next"]["link_bytes"])
         if news := set(reached) - self._seen:
             self._seen |= news
             self._record.write("milestones", reached=sorted(news))

@@ -34,6 +34,8 @@ ROLES = ("worker", "trainer", "sender", "relay", "master", "harness")
 SHARES = (0.5, 0.9, 1.0)
 LAST_SHOWN = 3
 LAST_S = 5
+# This much of an epoch's link bytes counts as its start, and as much as its end.
+EDGE = 0.03
 # A machine that is this busy, or has this much more to do than the median one, is late by itself.
 BUSY_FROM = 0.75
 MORE_WORK_FROM = 1.15
@@ -43,7 +45,7 @@ def describe(status: Line, lines: list[Line]) -> str:
     history = History(status, lines)
     if len(history.epochs) < 2:
         return ""
-    parts = [limits, phases, requests, shares, last_machines]
+    parts = [limits, under_the_cap, phases, requests, shares, last_machines]
     return "\n".join(markdown(rows) for part in parts if len(rows := list(part(history))) > 1)
 
 
@@ -87,6 +89,24 @@ def limits(history: History) -> Iterator[list[str]]:
         periods = [epoch.released - epoch.began for epoch in epochs]
         took = ", ".join(f"{it:.1f}" for it in periods[:8])
         yield [f"**{name} took**", f"{took} s", f"**{median(periods) / limit_s:.2f} times the limit**", ""]
+
+
+def under_the_cap(history: History) -> Iterator[list[str]]:
+    """The link's idle time, divided at the looks by which it had carried the first and the last bytes."""
+    columns = ["on the link, GB", "which need, s", "period, s", "over that, %"]
+    yield ["epoch", *columns, "link idle at the start, s", "in the stream, s", "at the end, s"]
+    for epoch in history.epochs if history.cap else []:
+        all_bytes, period_s = epoch.figures["link_bytes"], epoch.released - epoch.began
+        need_s = all_bytes * 8 / history.cap
+        looks = [it for it in history.lines["link"] if epoch.began < it["t"] < epoch.released]
+        idle_s = [
+            it["t"] - epoch.began - it["bytes"] * 8 / history.cap
+            for it in looks
+            if EDGE < it["bytes"] / all_bytes < 1 - EDGE and it["epoch"] == epoch.number
+        ] or [0.0]
+        parts = [idle_s[0], idle_s[-1] - idle_s[0], period_s - need_s - idle_s[-1]]
+        figures = [all_bytes / 1e9, need_s, period_s, 100 * (period_s / need_s - 1), *parts]
+        yield [str(epoch.number), *(f"{it:.2f}" for it in figures)]
 
 
 def phases(history: History) -> Iterator[list[str]]:
