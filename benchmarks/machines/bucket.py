@@ -12,6 +12,7 @@ import contextlib
 import multiprocessing
 import os
 import re
+import socket
 import sys
 from urllib.parse import parse_qsl, urlsplit
 
@@ -23,6 +24,9 @@ URL = "s3://corpus"
 FIRST_BYTE_AFTER_S = 0.03
 KEYS_A_PAGE = 1000
 MOST_PROCESSES = 4
+# A store has many ports, and this has one. Hundreds of answers at once would overflow its queue.
+ANSWERS_A_PROCESS = 2
+UNDER_WAY_BYTES = 256 << 10
 MODIFIED = "Wed, 01 Jan 2025 00:00:00 GMT"
 
 Reply = tuple[int, dict[str, object], bytes | memoryview]
@@ -31,19 +35,22 @@ Reply = tuple[int, dict[str, object], bytes | memoryview]
 class Bucket:
     def __init__(self, corpus: str) -> None:
         self._samples, self._mean_bytes, self._sigma, self._seed = synthetic_settings(corpus)
+        self._turns = asyncio.Semaphore(ANSWERS_A_PROCESS)
         self._keys = sorted(map(str, range(self._samples)))
 
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, UNDER_WAY_BYTES)
         with contextlib.closing(writer), contextlib.suppress(EOFError, OSError):
             while True:
                 head = (await reader.readuntil(b"\r\n\r\n")).decode()
                 await asyncio.sleep(FIRST_BYTE_AFTER_S)
-                status, headers, body = self._answer(head)
-                lines = {"Content-Length": len(body), **headers}.items()
-                text = "".join(f"{name}: {value}\r\n" for name, value in lines)
-                writer.write(f"HTTP/1.1 {status} -\r\n{text}\r\n".encode())
-                writer.write(b"" if head.startswith("HEAD") else body)
-                await writer.drain()
+                async with self._turns:
+                    status, headers, body = self._answer(head)
+                    lines = {"Content-Length": len(body), **headers}.items()
+                    text = "".join(f"{name}: {value}\r\n" for name, value in lines)
+                    writer.write(f"HTTP/1.1 {status} -\r\n{text}\r\n".encode())
+                    writer.write(b"" if head.startswith("HEAD") else body)
+                    await writer.drain()
 
     def _answer(self, head: str) -> Reply:
         url = urlsplit(head.split(" ", 2)[1])

@@ -70,7 +70,7 @@ class Operator:
             self._has_founded = bool(self._command("init"))
         began = time.time()
         status = json.loads(self._command("status", "--json") or "null")
-        if not (status and status["next"]):
+        if not (status and status["next"] and status["spec"]):
             return
         if not self.status:
             settings = {name: status["spec"][name] for name in ("scheme", "spare")}

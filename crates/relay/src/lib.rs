@@ -46,8 +46,9 @@ const REPORT_HINDERED_EVERY: Duration = ms(50);
 const BEHIND_AFTER: Duration = ms(400);
 const BEHIND_FOR_AT_LEAST: Duration = ms(1000);
 const CHECK_BEHIND_EVERY: Duration = ms(100);
-/// Among fewer, a sender finds a slow relay by its own queue there.
-const MANY_RELAYS: u64 = 16;
+/// Under a cap, long queues pause the link only once they have lasted so long. A burst or two of large samples make them
+/// for a moment, a pause is never made up for, and the cap bounds what gathers meanwhile. See `journal/at-the-full-rate.md`.
+const PATIENCE_UNDER_A_CAP: Duration = ms(250);
 
 pub struct RelayConfig {
     pub identity: Identity,
@@ -118,6 +119,7 @@ impl Relay {
                     self.senders.make_all_acks_due();
                 }
                 self.link.set_cap(bits_per_second);
+                self.workers.set_patience(bits_per_second.map_or(Duration::ZERO, |_| PATIENCE_UNDER_A_CAP));
                 self.counters.follow_master(serial, epoch);
                 (self.job_workers, self.job_relays) = (workers as usize, relays.max(1).into());
             }
@@ -323,8 +325,7 @@ impl Relay {
     /// Among hundreds of relays, a sender's turn comes too seldom for it to find a slow one by its own queue.
     fn check_behind(&mut self, now: Time, out: &mut Outbox) {
         if now >= self.check_behind_at {
-            let is_behind =
-                self.job_relays >= MANY_RELAYS && self.workers.are_many_kept_waiting(now, BEHIND_AFTER);
+            let is_behind = self.job_relays > 1 && self.workers.are_many_kept_waiting(now, BEHIND_AFTER);
             self.check_behind_at = now + if is_behind { BEHIND_FOR_AT_LEAST } else { CHECK_BEHIND_EVERY };
             self.senders.tell_whether_behind(is_behind, out);
         }

@@ -3,7 +3,7 @@ use reshuffle_wire::{
     control::{BallotNumber, RelayAddress},
     frame::Incarnation,
     message::LENGTH_BYTES,
-    relay::{Envelope, MAX_UNCONFIRMED_BYTES, Receivers, address_of, frames_head},
+    relay::{ACK_BYTES, Envelope, MAX_UNCONFIRMED_BYTES, Receivers, address_of, frames_head},
     repair::RepairRequest,
 };
 
@@ -193,6 +193,37 @@ fn several_relays_together_queue_about_as_much_as_one() {
     assert_eq!([1, 2, 4].map(|relays| bursts_taken(relays, AMPLE)), [(18, true), (9, true), (5, true)]);
 }
 
+/// One of 32 relays under a cap, with bursts waiting that each take 20 ms of the link. Its 8 workers acknowledge all
+/// after each `read_every` milliseconds. Returns the bursts that cross in 510 ms, and whether it says that it is hindered.
+fn capped_bursts_taken(read_every: u64, burst_bytes: usize) -> (u64, bool) {
+    let (mut relay, sender, out) = (relay(), LinkId(0), &mut Outbox::default());
+    let bits_per_second = Some(burst_bytes as u64 * 8 * 50);
+    relay.obey(Order::RelayAssignment(RelayAssignment { bits_per_second, relays: 32, ..ASSIGNMENT }));
+    (1..=8).for_each(|worker| relay.workers.add(Time::ZERO, LinkId(worker), format!("w{worker}"), None));
+    relay.senders.add(Time::ZERO, sender, Incarnation(2));
+    let mut message = frames_head(burst_bytes - frames_head(0).len());
+    message.resize(burst_bytes, 0);
+    for message in vec![Bytes::from(message); 30] {
+        let envelope = Envelope { to: Receivers::Everybody, purpose: Purpose::Stream, payload_bytes: 0 };
+        relay.receive_from_sender(Time::ZERO, sender, ToRelay::Burst(envelope), message, out).unwrap();
+    }
+    for now in 1..=510 {
+        if now % read_every == 0 {
+            (1..=8).for_each(|worker| relay.workers.consumed(ms(now), LinkId(worker), u64::MAX));
+        }
+        relay.poll(ms(now), out);
+    }
+    (relay.senders.get(sender).unwrap().forwarded_bytes / burst_bytes as u64, reports_hindered(out))
+}
+
+#[test]
+fn under_a_cap_only_queues_that_stay_long_or_grow_very_long_pause_the_link() {
+    assert_eq!(capped_bursts_taken(50, 2 << 20), (25, false));
+    // These queues are long from the fifth burst on, at 100 ms.
+    assert_eq!(capped_bursts_taken(1000, 256 << 10), (17, true));
+    assert_eq!(capped_bursts_taken(1000, 2 << 20), (5, true));
+}
+
 /// With `uncoded`, each worker's queue holds bytes of its own.
 #[test]
 fn a_small_relay_holds_back_before_its_links_would_be_cut() {
@@ -371,10 +402,10 @@ fn workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed() {
 #[test]
 fn a_relay_tells_its_senders_while_many_workers_wait_for_what_it_has_taken() {
     let (mut relay, workers) = (relay(), (10..26).map(LinkId));
-    relay.obey(Order::RelayAssignment(RelayAssignment { relays: 16, ..ASSIGNMENT }));
+    relay.obey(Order::RelayAssignment(RelayAssignment { relays: 2, ..ASSIGNMENT }));
     relay.senders.add(Time::ZERO, SENDER, Incarnation(2));
     workers.clone().for_each(|link| relay.workers.add(Time::ZERO, link, format!("w{}", link.0), None));
-    workers.clone().for_each(|link| _ = relay.workers.count_sent(Time::ZERO, link, 1000));
+    workers.clone().for_each(|link| _ = relay.workers.count_sent(Time::ZERO, link, ACK_BYTES + 1000));
     let said_at = |relay: &mut Relay, now| {
         let mut out = Outbox::default();
         relay.check_behind(now, &mut out);
@@ -385,7 +416,8 @@ fn a_relay_tells_its_senders_while_many_workers_wait_for_what_it_has_taken() {
     };
     assert_eq!(said_at(&mut relay, ms(300)), None);
     assert_eq!(said_at(&mut relay, ms(500)), Some(FromRelay::IsBehind(true)));
-    workers.skip(2).for_each(|link| relay.workers.consumed(ms(600), link, 1000));
+    // The last bytes are too few to be acknowledged.
+    workers.skip(2).for_each(|link| relay.workers.consumed(ms(600), link, ACK_BYTES));
     assert_eq!(said_at(&mut relay, ms(700)), None);
     assert_eq!(said_at(&mut relay, ms(1500)), Some(FromRelay::IsBehind(false)));
 }

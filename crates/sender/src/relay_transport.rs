@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 
+use reshuffle_marks::mark;
 use reshuffle_node::{
     LinkId, Outbox, Time,
     relay_links::{RELAYS_FIND_A_MASTER_WITHIN, RelayLinks},
@@ -186,6 +187,12 @@ impl Transport for RelayTransport {
     }
 
     fn send_stream(&mut self, now: Time, chunk: ChunkId, burst: Burst, serial: u64, out: &mut Outbox) {
+        mark!(
+            "a sender passes over a relay that is behind",
+            [true, false].iter().all(|&is_behind| {
+                self.relays.any_confirmed(|it| it.state.is_behind == is_behind && it.state.room_bytes() > 0)
+            })
+        );
         let open = self.relays.confirmed().filter(|link| link.state.room_bytes() > 0);
         let link = open.min_by_key(|link| link.state.turn()).expect("the sender has checked for room");
         self.stream_bursts += 1;

@@ -79,6 +79,9 @@ pub const FIRST_REFILL_SEED: u64 = 20_000_000_000;
 /// From here on, a worker loses its disk, and one of the senders is very slow to answer fetches.
 pub const FIRST_SLOW_SENDER_SEED: u64 = 21_000_000_000;
 
+/// From here on, samples are large enough to fill the queues of several relays, whose links keep being cut.
+pub const FIRST_LARGE_BURSTS_SEED: u64 = 22_000_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -185,6 +188,7 @@ impl Scenario {
             FIRST_FILE_ORDER_SEED.. => {
                 return Self::draw_job(seed - FIRST_FILE_ORDER_SEED + FIRST_PEERS_SEED);
             }
+            FIRST_LARGE_BURSTS_SEED.. => return Self::large_bursts(random),
             FIRST_SLOW_SENDER_SEED.. => return Self::slow_sender(random),
             FIRST_REFILL_SEED.. => return Self::one_loss(random),
             FIRST_BREAKDOWN_SEED.. => return Self::breakdowns(random),
@@ -681,6 +685,22 @@ impl Scenario {
         };
         let link = LinkSettings { peers: Some(PeerSettings::default()), ..scenario.link.clone() };
         if random.one_in(2) { scenario } else { Self { relays: 0, link, ..scenario } }
+    }
+
+    /// Other jobs' samples are so small that no worker's queue at a relay is ever long.
+    fn large_bursts(random: &mut Random) -> Self {
+        let members = 4 + random.below(5);
+        let sizes = (0..members * 6).map(|_| random.scale(200_000..1_500_000)).collect();
+        let mut scenario = Self::plain(MemoryCorpus::new(sizes, u32::MAX), members, random);
+        scenario.link.bits_per_second = random.pick(&[None, Some(40_000_000), Some(400_000_000)]);
+        Self {
+            fault_mix: FaultMix::Random,
+            relays: random.pick(&[2, 4, 16]),
+            faults: vec![Fault::Pause, Fault::Stall, Fault::OneWayPartition, random.pick(&Fault::ALL)],
+            fault_gap: random.millis(200..1000),
+            faults_last: (Duration::from_secs(15), 3),
+            ..scenario
+        }
     }
 
     /// Callers keep to the cap too, so an owner's own cap shows only when all turn to it at once, as after a pause.

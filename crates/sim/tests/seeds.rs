@@ -1,11 +1,12 @@
 use rayon::prelude::*;
 use reshuffle_sim::{
     FIRST_BACKUP_SEED, FIRST_BREAKDOWN_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_CHANGES_IN_LEGS_SEED,
-    FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,
-    FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPEN_EVICTION_SEED, FIRST_OPERATOR_SEED,
-    FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REFILL_SEED, FIRST_REGROUPING_SEED, FIRST_REPLACEMENT_SEED,
-    FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_SLOW_SENDER_SEED, FIRST_STALL_SEED,
-    FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, limits, run, sweep,
+    FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LARGE_BURSTS_SEED, FIRST_LAUNCH_SEED,
+    FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPEN_EVICTION_SEED,
+    FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REFILL_SEED, FIRST_REGROUPING_SEED,
+    FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_SLOW_SENDER_SEED,
+    FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, limits,
+    run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -122,6 +123,16 @@ fn only_a_broken_machine_that_the_job_can_do_without_is_told_to_leave() {
     let swept = sweep(FIRST_BREAKDOWN_SEED..FIRST_BREAKDOWN_SEED + 40);
     assert_eq!(swept.failures, Default::default());
     for mark in ["a broken machine is told to leave", "half of the workers or more break down"] {
+        assert!(swept.total.marks.contains(mark), "{mark}");
+    }
+}
+
+#[test]
+fn the_promises_hold_while_relays_fall_behind_with_large_bursts() {
+    let swept = sweep(FIRST_LARGE_BURSTS_SEED..FIRST_LARGE_BURSTS_SEED + 10);
+    assert_eq!(swept.failures, Default::default());
+    for mark in ["a sender passes over a relay that is behind", "long queues do not yet pause a capped link"]
+    {
         assert!(swept.total.marks.contains(mark), "{mark}");
     }
 }

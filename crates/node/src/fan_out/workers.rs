@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use reshuffle_marks::mark;
 use reshuffle_wire::{
     control::{BallotNumber, Loss},
     message::LENGTH_BYTES,
-    relay::{Address, Receivers, address_of, aliases},
+    relay::{ACK_BYTES, Address, Receivers, address_of, aliases},
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -55,6 +56,9 @@ pub struct Workers {
     max_long_queue_bytes: u64,
     /// A worker may be told of so many bytes at once, and cannot acknowledge any before that.
     batch_bytes: u64,
+    /// Queues that are long only for one of several relays count once they have been so for this long.
+    patience: Duration,
+    long_since: Option<Time>,
     /// As of the last check.
     is_congested: bool,
     active: usize,
@@ -103,6 +107,8 @@ impl Workers {
             all_queues_bytes: (memory.bytes / 4).min(MAX_ALL_QUEUES_BYTES),
             max_long_queue_bytes: MAX_LONG_QUEUE_BYTES,
             batch_bytes: 0,
+            patience: Duration::ZERO,
+            long_since: None,
             is_congested: false,
             active: 0,
             check_at: Time::ZERO,
@@ -127,6 +133,11 @@ impl Workers {
     /// Lengthens all queues for workers that hear of their blocks in batches of this size.
     pub fn allow_for_batches(&mut self, batch_bytes: u64) {
         self.batch_bytes = batch_bytes;
+    }
+
+    /// Lets queues exceed their relay's part of the length for so long, but never the whole length.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience;
     }
 
     pub fn set_loss(&mut self, loss: Loss) {
@@ -281,8 +292,11 @@ impl Workers {
         if now >= self.check_at || self.unchecked_bytes >= CHECK_EVERY_BYTES {
             (self.check_at, self.unchecked_bytes) = (now + CHECK_EVERY, 0);
             let (active, behind) = self.count_active_and_behind(now, relays);
-            let is_congested =
-                behind > (active / 4).max(1) || (behind == active && active > 0) || self.waits_for_disks(now);
+            self.long_since = are_many_behind((active, behind)).then(|| self.long_since.unwrap_or(now));
+            let is_pressing =
+                |since| now >= since + self.patience || are_many_behind(self.count_active_and_behind(now, 1));
+            let is_congested = self.long_since.is_some_and(is_pressing) || self.waits_for_disks(now);
+            mark!("long queues do not yet pause a capped link", self.long_since.is_some() && !is_congested);
             if is_congested != self.is_congested {
                 tracing::debug!(is_congested, active, behind, "the workers' queues have changed");
             }
@@ -291,10 +305,11 @@ impl Workers {
         self.is_congested
     }
 
-    /// Whether over one worker in eight has a queue that has not moved for so long.
+    /// Whether over one worker in eight has a queue that has not moved for so long. One that is shorter than a worker
+    /// acknowledges at once may well have arrived.
     pub fn are_many_kept_waiting(&self, now: Time, wait: Duration) -> bool {
-        let waiting = self.queues.values().filter(|it| it.queued_bytes() > 0 && now >= it.moved_at + wait);
-        waiting.count() > (self.queues.len() / 8).max(1)
+        let is_waiting = |it: &&WorkerQueue| it.queued_bytes() >= ACK_BYTES && now >= it.moved_at + wait;
+        self.queues.values().filter(is_waiting).count() > (self.queues.len() / 8).max(1)
     }
 
     /// How many were taking part in the stream, at the last check for congestion.
@@ -337,4 +352,8 @@ impl Workers {
         (self.all_queues_bytes / self.queues.len().max(1) as u64)
             .clamp(MIN_LONG_QUEUE_BYTES, self.max_long_queue_bytes)
     }
+}
+
+fn are_many_behind((active, behind): (usize, usize)) -> bool {
+    behind > (active / 4).max(1) || (behind == active && active > 0)
 }
