@@ -213,14 +213,17 @@ impl Director {
             self.relay_rates.level();
         }
         self.delivery = goal.map(|goal| {
+            let relays = if self.log.link.uses_relays() { self.relays.len() } else { 0 };
             let segments = match goal {
                 Goal { by_files: Some(_), .. } => SegmentScheduler::by_files(self.spec().sizes.bytes()),
                 Goal { early_start: Some(_), .. } if !self.has_rounds() => self.scheduler_in_reading_order(),
                 Goal { stream, .. } if self.spec().schedule().is_some() && stream != Stream::Everything => {
-                    SegmentScheduler::new(self.spec().epoch_bytes())
+                    SegmentScheduler::new(self.spec().epoch_bytes(), relays)
                 }
-                Goal { stream: Stream::Step, .. } => SegmentScheduler::new(self.spec().sizes.bytes() / 4),
-                _ => SegmentScheduler::new(self.spec().sizes.bytes()),
+                Goal { stream: Stream::Step, .. } => {
+                    SegmentScheduler::new(self.spec().sizes.bytes() / 4, relays)
+                }
+                _ => SegmentScheduler::new(self.spec().sizes.bytes(), relays),
             };
             Delivery::new(goal, next_leg, state, segments, repeats)
         });

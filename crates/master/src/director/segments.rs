@@ -10,6 +10,7 @@ use std::{
 
 use reshuffle_node::LinkId;
 use reshuffle_plan::SEGMENTS;
+use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
 use self::by_files::ByFiles;
 
@@ -68,10 +69,12 @@ struct Silence {
 }
 
 impl SegmentScheduler {
-    /// `stream_bytes` need only be a rough guess.
-    pub fn new(stream_bytes: u64) -> Self {
+    /// `stream_bytes` need only be a rough guess. A chunk stays in hand until it has crossed, and a sender may have a whole
+    /// block waiting at each of the `relays`. Only what it has beyond those can be read ahead.
+    pub fn new(stream_bytes: u64, relays: usize) -> Self {
+        let least_bytes = LEAST_IN_HAND_BYTES + relays as u64 * MAX_PAYLOAD_BYTES;
         Self::with(segments_in(CHUNK_BYTES, stream_bytes), CHUNKS_A_SENDER)
-            .keeping_in_hand(LEAST_IN_HAND_BYTES, stream_bytes)
+            .keeping_in_hand(least_bytes, stream_bytes)
     }
 
     fn keeping_in_hand(self, least_bytes: u64, stream_bytes: u64) -> Self {
@@ -366,7 +369,7 @@ mod tests {
     /// The ticks that a stream takes if each sender needs so many for a chunk.
     fn ticks_for_stream(ticks_a_chunk: &[u32]) -> u32 {
         let senders: Vec<_> = (0..ticks_a_chunk.len() as u64).map(LinkId).collect();
-        let (mut scheduler, mut ticks) = (SegmentScheduler::new(u64::MAX), 0);
+        let (mut scheduler, mut ticks) = (SegmentScheduler::new(u64::MAX, 0), 0);
         while !scheduler.is_over() {
             ticks += 1;
             scheduler.hand_out(&senders, SEGMENTS);
@@ -405,6 +408,15 @@ mod tests {
     }
 
     #[test]
+    fn a_sender_has_more_in_hand_than_can_wait_at_the_relays() {
+        let senders = Vec::from_iter((0..64).map(LinkId));
+        let chunks_of_32_mib = |relays| {
+            SegmentScheduler::new(32 << 30, relays).hand_out(&senders, SEGMENTS).len() / senders.len()
+        };
+        assert_eq!([0, 32].map(chunks_of_32_mib), [2, 6]);
+    }
+
+    #[test]
     fn the_stream_goes_to_where_trainers_wait_and_still_sends_each_segment_once() {
         let (sender, mut scheduler) = (LinkId(1), SegmentScheduler::in_reading_order(1 << 40, 5000, 0));
         let mut round = |awaited: &[u32]| {
@@ -436,7 +448,7 @@ mod tests {
 
     #[test]
     fn a_dead_senders_segments_go_to_the_others_and_none_passes_the_segment_limit() {
-        let (a, b, mut scheduler) = (LinkId(1), LinkId(2), SegmentScheduler::new(0));
+        let (a, b, mut scheduler) = (LinkId(1), LinkId(2), SegmentScheduler::new(0, 0));
         assert_eq!(scheduler.hand_out(&[a, b], 100), [(a, 0..64), (b, 64..100)]);
         scheduler.take_back(a);
         scheduler.sent(a, 0..64);
