@@ -42,7 +42,13 @@ def parse_args():
     # to 3.5 s, on one machine). See journal/on-real-machines.md and journal/electing-through-etcd.md.
     parser.add_argument("--credentials", help="[default: no TLS]")
     parser.add_argument("--etcd", metavar="URLS", help="one that is already running; several masters need it")
-    for role, port in [("observer", 7300), ("master", 7400), ("relay", 8400), ("store", 9000), ("bare", 9400)]:
+    for role, port in [
+        ("observer", 7300),
+        ("master", 7400),
+        ("relay", 8400),
+        ("store", 9000),
+        ("bare", 9400),
+    ]:
         parser.add_argument(f"--{role}-port", type=int, default=port, metavar="PORT")
 
     roles = parser.add_argument_group(

@@ -49,8 +49,13 @@ def count_wrong(corpus: str, numbers: numpy.ndarray, read: list[bytes]) -> int:
     )
 
 
-def read_slice(socket: Path, corpus: str, epoch: int, stripe: tuple[int, int], discard: bool) -> dict[str, Any]:
-    """Asks for the epoch and reads all of it. `stripe` is this trainer's part in summing up the corpus."""
+def read_slice(
+    socket: Path, corpus: str, epoch: int, stripe: tuple[int, int], discard: bool, train_s: float
+) -> dict[str, Any]:
+    """Asks for the epoch and reads all of it, over at least `train_s`.
+
+    `stripe` is this trainer's part in summing up the corpus.
+    """
     samples, size, _, _ = synthetic_settings(corpus)
     batch, reads = min(max(BATCH_BYTES // size, 1), BATCH), Counter[str]()
     with reshuffle.connect(socket, timeout=None) as worker:
@@ -67,6 +72,8 @@ def read_slice(socket: Path, corpus: str, epoch: int, stripe: tuple[int, int], d
                 read_bytes += sum(map(len, read))
                 if discard:
                     part.discard(range(start + first, start + first + len(read)))
+                if (early_s := got_at + train_s * (start + first) / len(part) - time.time()) > 0:
+                    time.sleep(early_s)
         return {
             "epoch": part.epoch,
             "members": len(part.members),

@@ -137,6 +137,6 @@ def sum_up(args: Namespace, record: SentRecord, processes: LocalNodes, worker: s
                 time.sleep(args.replace_after_s)
                 processes.replace(worker)
                 record.write("replaced", worker=worker, epoch=epoch)
-            stripe = number, args.workers
-            read = pool.apply(checksums.read_slice, [socket, args.corpus, epoch, stripe, args.discard])
+            how = [(number, args.workers), args.discard, args.train_s or 0]
+            read = pool.apply(checksums.read_slice, [socket, args.corpus, epoch, *how])
             record.write("summed", worker=worker, **read)
