@@ -6,17 +6,18 @@ import json
 import shutil
 import subprocess
 import sys
+from contextlib import closing
 
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, output_of, write_corpus
-from open_bugs import bug_shows
+from cluster import PATIENCE_S, Nodes, output_of, wait_until, write_corpus
 from recipes import TRAINER, command, launch, read, refusal
 from reshuffle.torch import Dataset
 from test_corpus_changes import under
 from test_takedown import listing, path, samples, store, take_down, takedown_files, url, visible  # noqa: F401
 from test_takedown_jobs import keys_of
+from web_store import serving
 
 
 @pytest.fixture
@@ -159,22 +160,46 @@ def test_it_binds_what_a_job_has_added_or_adds_later(up, folder, samples, path, 
     assert dict(read(up(1, *flags, "--manifest", replaced, corpus=folder), 2)) == left
 
 
+def refused_launch(tmp_path, *flags):
+    done = command("run", *flags, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 1)
+    assert (done.returncode != 0, done.stdout) == (True, "")
+    return done.stderr
+
+
 def test_a_job_cannot_leave_its_takedowns_by_leaving_out_the_manifest(
     tmp_path, folder, samples, path, take_down
 ):
     flags, keys = ["--corpus", folder, "--job", "ours", "--readers", 2], list(samples)
     launch(tmp_path, [0], *flags, "--manifest", path, machines=1)
     take_down(path, keys[:2])
-    done = command("run", *flags, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 0)
-    assert (done.returncode != 0, done.stdout, f"give --manifest {path}" in done.stderr) == (True, "", True)
+    assert f"give --manifest {path}" in refused_launch(tmp_path, *flags)
     assert set(launch(tmp_path, [1], *flags, "--manifest", path, machines=1)[0][0][0]) == set(keys[2:])
 
 
-def test_a_job_may_leave_a_manifest_that_is_gone(tmp_path, folder, samples, path):
+def test_a_job_leaves_a_manifest_that_is_gone_once_we_are_told(tmp_path, folder, samples, path, monkeypatch):
     flags = ["--corpus", folder, "--job", "ours", "--readers", 2]
     launch(tmp_path, [0], *flags, "--manifest", path, machines=1)
     path.unlink()
-    assert set(launch(tmp_path, [1], *flags, machines=1)[0][0][0]) == set(samples)
+    assert "RESHUFFLE_NO_TAKEDOWNS=1" in refused_launch(tmp_path, *flags)
+    with monkeypatch.context() as once:
+        once.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+        assert set(launch(tmp_path, [1], *flags, machines=1)[0][0][0]) == set(samples)
+    assert set(launch(tmp_path, [2], *flags, machines=1)[0][0][0]) == set(samples)
+
+
+def test_a_job_takes_another_manifest_only_with_its_takedowns(
+    tmp_path, store, folder, samples, path, url, take_down
+):
+    flags, keys = ["--corpus", folder, "--job", "ours", "--readers", 2], list(samples)
+    launch(tmp_path, [0], *flags, "--manifest", url, machines=1)
+    take_down(url, keys[:2])
+    copy = shutil.copy(path, path.with_name("copy"))
+    store.interfere = lambda _request: (403, b"")
+    assert f"had --manifest {url}" in refused_launch(tmp_path, *flags, "--manifest", copy)
+    store.interfere = lambda _request: None
+    assert f"give --manifest {url}" in refused_launch(tmp_path, *flags, "--manifest", copy)
+    shutil.copy(f"{path}.takedown-1", f"{copy}.takedown-1")
+    assert set(launch(tmp_path, [1], *flags, "--manifest", copy, machines=1)[0][0][0]) == set(keys[2:])
 
 
 def allow(store, *stems):
@@ -200,22 +225,70 @@ def test_keys_that_see_only_the_change_files_learn_that_they_miss_one(
     assert "let these keys read" in refusal("run", *flags, "--", "true")
 
 
-def test_keys_for_the_manifest_alone_are_warned(store, folder, samples, url):
-    allow(store)
-    with pytest.warns(UserWarning, match="as if .* had no takedowns"):
-        assert visible(folder, url) == set(samples)
-    done = command("bench", "--corpus", folder, "--manifest", url, "--workers", 1, "--epochs", 1)
-    assert (done.returncode, "as if" in done.stderr) == (0, True), done.stderr
-
-
-@pytest.mark.filterwarnings("ignore:going on as if")
-def test_keys_for_the_manifest_alone_open_no_sample_that_is_taken_down(
-    store, folder, samples, url, take_down
+def test_a_witness_shows_a_takedown_though_an_earlier_one_was_killed_before_its_own(
+    store, folder, samples, url, take_down, monkeypatch
 ):
-    take_down(url, gone := list(samples)[:1])
+    take_down(url, list(samples)[:1])
+    (store.root / "job.made-taken-1").unlink()
+    take_down(url, list(samples)[1:2])
+    allow(store, "made-")
+    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+    with pytest.raises(reshuffle.Error, match=r"takedown-1.*let these keys read"):
+        reshuffle.open(folder, url)
+
+
+def test_keys_for_the_manifest_alone_open_no_sample_that_is_taken_down(
+    tmp_path, store, folder, samples, url, take_down
+):
+    take_down(url, list(samples)[:1])
     allow(store)
-    with bug_shows():
-        assert visible(folder, url).isdisjoint(gone)
+    with pytest.raises(reshuffle.Error, match=r"let them read all.*RESHUFFLE_NO_TAKEDOWNS=1"):
+        reshuffle.open(folder, url)
+    flags = ["--corpus", folder, "--manifest", url]
+    assert "RESHUFFLE_NO_TAKEDOWNS=1" in refusal("run", *flags, "--dir", tmp_path / "run", "--", "true")
+    assert "RESHUFFLE_NO_TAKEDOWNS=1" in refusal("bench", *flags, "--workers", 1, "--epochs", 1)
+
+
+def test_keys_for_the_manifest_alone_do_once_we_are_told_that_there_are_none(
+    up, store, folder, samples, url, take_down, monkeypatch
+):
+    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+    allow(store)
+    assert visible(folder, url) == keys_of(up(1, "--manifest", url, corpus=folder), 0) == set(samples)
+    take_down(store.root / "job", gone := list(samples)[:1])
+    store.interfere = lambda _request: None
+    assert visible(folder, url) == set(samples) - set(gone)
+
+
+def test_a_master_by_hand_begins_no_job_whose_takedowns_it_may_not_read(
+    tmp_path, store, folder, samples, url, take_down
+):
+    take_down(url, list(samples)[:1])
+    allow(store)
+    with closing(Nodes(tmp_path)) as nodes:
+        flags = ["--corpus", folder, "--manifest", url, "--job", "ours", "--workers", 1]
+        nodes.start("master", "m0", "--listen", nodes.address, "--dir", "m0", "--transport", "peers", *flags)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the master has the word")
+        wait_until(lambda: "RESHUFFLE_NO_TAKEDOWNS=1" in nodes.command("status").stdout, "status says why")
+        assert nodes.status()["run"] is None
+
+
+def test_keys_that_may_list_go_by_the_listing(up, store, folder, samples, path, take_down, monkeypatch):
+    with serving(store.root.parent, signature="sesame") as azure:
+        monkeypatch.setenv("AZURE_STORAGE_ACCOUNT_NAME", "account")
+        monkeypatch.setenv("AZURE_STORAGE_ENDPOINT", azure.url)
+        monkeypatch.setenv("AZURE_STORAGE_SAS_TOKEN", "sig=sesame")
+        azure.interfere = lambda request: request.path.startswith("/kept/job.") and (403, b"")
+        job = up(1, "--manifest", "az://kept/job", corpus=folder)
+        assert visible(folder, "az://kept/job") == keys_of(job, 0) == keys_of(job, 1) == set(samples)
+        take_down(path, list(samples)[:1])
+        monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+        with pytest.raises(reshuffle.Error, match="keys may not read"):
+            reshuffle.open(folder, "az://kept/job")
+        with pytest.raises(reshuffle.Timeout):
+            job.connect("w0").epoch(2, 1)
+        wait_until(lambda: "keys may not read" in job.command("status"), "status says why")
 
 
 @pytest.mark.parametrize("missing", ["not found", "denied"])
