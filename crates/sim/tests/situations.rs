@@ -42,6 +42,13 @@ fn after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought() {
     assert_eq!(read_on_after_a_wipe(2 * PASS).err(), None);
 }
 
+/// The stream has filled the sender's window, so the relay takes that sender for a slow one.
+#[test]
+#[ignore = "a known issue"]
+fn a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender() {
+    assert_eq!(reshuffle_sim::sweep(400_390_060_506..400_390_060_507).failures, Default::default());
+}
+
 #[test]
 fn a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade() {
     for is_forced in [true, false] {
