@@ -12,6 +12,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Where the time goes](where-the-time-goes.md): 240 machines against their hardware's limit, and the tails that this showed
 - [Two billion samples on 1,000 workers](two-billion-samples.md): a whole job, checked by checksums
 - [One real worker at full size](one-real-worker.md): one worker with a slice of 8 GB, and whole jobs by commit
+- [Figures from before 0.5.0](figures-from-before-0-5-0.md): what the page of benchmarks held before it was cut to one release
 - [A fair comparison](a-fair-comparison.md): how the other loaders were set up
 - [What each mechanism buys](what-each-mechanism-buys.md): which optimisations were measured, and which removed
 - [A month in minutes](a-month-in-minutes.md): what grows over 20,000 epochs
@@ -180,8 +181,10 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Large ranges, many at once](large-ranges.md)
 - [Mirrors that give way](mirrors-that-give-way.md)
 - [Automatic senders](automatic-senders.md)
+- [More automatic senders, and a stall that was none](more-automatic-senders.md)
 - [The cold start, against WebDataset](the-cold-start.md)
 - [The store in a job's whole life](the-store-in-a-whole-life.md)
+- [Scattered reads of a store](scattered-reads-of-a-store.md)
 - [Stripes of one large file](stripes-of-one-large-file.md)
 
 ## Python and the frameworks

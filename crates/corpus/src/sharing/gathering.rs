@@ -1,6 +1,7 @@
 //! Asks each file's holder for its part of the manifest.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     io,
     sync::{Arc, OnceLock},
@@ -21,10 +22,15 @@ use crate::{
     formats::Context,
     hashing::{Checkpoint, IndexedFile, SMALL_FILE_BYTES, passes},
     parallel::on_threads,
+    progress::ProgressMeter,
     source::{File, Source},
 };
 
 const MOST_LINKS_TO_A_SENDER: usize = 32;
+/// The limit over all senders of a store. Each link takes a thread here and two there, and containers allow a few thousand.
+const MOST_LINKS: usize = 256;
+/// With fewer, one large file in each request would leave the holder nothing else to do.
+const LEAST_LINKS_TO_A_SENDER: usize = 4;
 const SMALL_FILES_A_REQUEST: usize = 64;
 /// A holder that was lost so often is not asked again, even if it is back.
 const MOST_LOSSES: u32 = 3;
@@ -38,6 +44,8 @@ pub struct Gathering<'a> {
     pub room_for_mirrors: Option<u64>,
     pub context: &'a (dyn Fn(&File) -> Context<'a> + Sync),
     pub checkpoint: &'a Checkpoint,
+    /// Counts bytes as the holders read them. A holder reads dozens of files at once, so its parts all come late.
+    pub meter: &'a ProgressMeter<'a>,
     /// Is called with each part as it comes.
     pub on_part: &'a (dyn Fn(&IndexedFile) -> Result<(), CorpusError> + Sync),
 }
@@ -102,18 +110,27 @@ impl Gathering<'_> {
         has_failed: &OnceLock<()>,
     ) -> Result<Vec<Outcome>, CorpusError> {
         let (selection, mut outcomes) = ((self.context)(&files[0]).selection, Vec::new());
+        let most_links = match self.source.remote() {
+            Some(_) => (MOST_LINKS / self.sharing.senders.len()).max(LEAST_LINKS_TO_A_SENDER),
+            None => usize::MAX,
+        };
         for (threads, files) in passes(self.source, files, selection) {
-            let are_small = |a: &File, b: &File| a.stamp.bytes.max(b.stamp.bytes) <= SMALL_FILE_BYTES;
-            let batches = files.chunk_by(are_small).flat_map(|run| run.chunks(SMALL_FILES_A_REQUEST));
+            // Fewer links carry more files each, so that the holder reads as many at once.
+            let files_at_once = threads.min(MOST_LINKS_TO_A_SENDER);
+            let links = files_at_once.min(most_links);
+            let is_small = |file: &File| file.stamp.bytes <= SMALL_FILE_BYTES;
+            let batches = files.chunk_by(|a, b| is_small(a) == is_small(b)).flat_map(|run| {
+                run.chunks(if is_small(&run[0]) {
+                    SMALL_FILES_A_REQUEST
+                } else {
+                    files_at_once.div_ceil(links)
+                })
+            });
             let gather = |batch| match has_failed.get() {
                 None => self.gather_batch(holder, peer, batch).inspect_err(|_| _ = has_failed.set(())),
                 Some(()) => Ok(Vec::new()),
             };
-            outcomes.extend(
-                on_threads(threads.min(MOST_LINKS_TO_A_SENDER), batches.collect(), gather)?
-                    .into_iter()
-                    .flatten(),
-            );
+            outcomes.extend(on_threads(links, batches.collect(), gather)?.into_iter().flatten());
         }
         Ok(outcomes)
     }
@@ -126,9 +143,12 @@ impl Gathering<'_> {
     ) -> Result<Vec<Outcome>, CorpusError> {
         let (method, tasks) = self.tasks_for(files);
         let room_for_mirrors = self.room_for_mirrors.map(|bytes| bytes / self.sharing.senders.len() as u64);
+        let (all_bytes, counted) = (files.iter().map(|file| file.stamp.bytes).sum(), Cell::new(0));
+        let count = |bytes: u64| self.meter.correct(counted.replace(bytes), bytes);
+        let on_read = &|bytes: u64| count(bytes.min(all_bytes).max(counted.get()));
         let parts: Option<Result<Parts, _>> = match &self.sharing.own {
             Some((own, server)) if *own == holder => {
-                let (bench, parts) = server.parts.make_all(&method, room_for_mirrors, tasks)?;
+                let (bench, parts) = server.parts.make_here(&method, room_for_mirrors, &tasks, on_read)?;
                 let copy = |part: IndexedFile| {
                     self.checkpoint.record(|on_sample| {
                         let mut ranges = part.parts.iter();
@@ -144,13 +164,15 @@ impl Gathering<'_> {
                 let request = Request::Index { method: method.into(), room_for_mirrors, tasks };
                 peer.call(|link| {
                     link.send(&request)?;
-                    files.iter().map(|file| self.receive_part(link, file)).collect()
+                    files.iter().map(|file| self.receive_part(link, file, on_read)).collect()
                 })
             }
         };
-        let parts: Parts = match parts {
-            Some(parts) => parts?,
-            None => return Ok(files.iter().map(|file| Outcome::HolderLost(holder, file.clone())).collect()),
+        let parts = parts.transpose()?;
+        // A file that has not come is counted anew when it is read again.
+        count(parts.iter().flatten().flatten().map(|part| part.file.stamp.bytes).sum());
+        let Some(parts) = parts else {
+            return Ok(files.iter().map(|file| Outcome::HolderLost(holder, file.clone())).collect());
         };
         let outcome = |(part, file): (Option<IndexedFile>, &File)| match part {
             Some(part) => (self.on_part)(&part).map(|()| Outcome::Indexed(part.into())),
@@ -177,11 +199,12 @@ impl Gathering<'_> {
         &self,
         link: &mut Link,
         file: &File,
+        on_read: &dyn Fn(u64),
     ) -> io::Result<Result<Option<IndexedFile>, CorpusError>> {
         let mut samples = self.checkpoint.begin();
         loop {
             match link.receive()? {
-                Progress::Working => {}
+                Progress::Working { read_bytes } => on_read(read_bytes),
                 Progress::Stuck => {
                     let line = format!(
                         "it has read nothing of the corpus for {} s, cannot keep its share, or has withdrawn",
