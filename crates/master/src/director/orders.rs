@@ -75,6 +75,8 @@ impl Director {
                 }
             }
         }
+        self.relay_rates.is_draining = self.log.link.uses_relays()
+            && self.delivery.as_ref().is_some_and(|delivery| delivery.segments.is_draining());
         self.relay_rates.weigh(now);
     }
 
