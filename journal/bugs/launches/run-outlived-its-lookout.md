@@ -11,4 +11,9 @@ Some forty threads of `run` and the nodes could be lost in the same way, among t
 
 A panic hook for the whole process would have needed no change to the callers. But the Parquet and Arrow readers panic on damaged files, we catch that, and a hook cannot tell whether a panic will be caught.
 
+**The fix bred a hang,** which the next checker found. Rayon starts its pool once, at its first use. If that falls in a shortage, every later use panics. In staging, that panic was caught as a reader's, and a sound file was called damaged.
+Before the fix the sender's next `thread::spawn` had ended it, by luck, and a new one went on. Staging now ends the process itself if the pool is lost.
+
+Scoped threads and rayon's still do not wait. So a shortage while `run` indexes ends that launch, and the next one works.
+
 **Checked** by the crate's two tests, and with `run` in a cgroup whose `pids.max` was 1 for five seconds: two of its threads panicked before, and none now.

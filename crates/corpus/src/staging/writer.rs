@@ -124,6 +124,10 @@ impl Writer<'_> {
             let (size, hash) = (stored.len() as u64, blake3::hash(&stored).into());
             (Extent { name, offset: 0, size, uncompressed_size, hash, uncompressed_hash }, stored)
         };
+        // Rayon tries only once to start its pool, and panics ever after. The caller would blame the file for that.
+        if std::panic::catch_unwind(rayon::current_num_threads).is_err() {
+            std::process::abort();
+        }
         for (extent, stored) in self.batch.par_drain(..).map(store).collect::<Vec<_>>() {
             (self.output)(&stored)?;
             self.hasher.update(&extent.hash);
