@@ -57,7 +57,8 @@ The trials are commit `61633313`, chosen by letters in the variable `TRY`. The f
 
 A plan was begun when 48 batches were left, which is about 10 ms. But a plan is at least one segment, at about 3 µs a block. The row's segments have 230 blocks. Those of 18 TB have 1,450 at 1 MB, and 90,000 at 16 KB,
 where the encoders would have waited 0.27 s for each 0.6 s of work (computed). Since `f7f0cb05` a sender in one pass makes each plan while the whole of the last one is sent.
-On the clock of `sender/tests/one_pass.rs`, with plans of 5 ms, it filled 0.93 of its cap before, and now over 0.97.
+On the clock of `sender/tests/one_pass.rs`, with plans of 5 ms, it filled 0.93 of its cap before, and now over 0.97. It was not timed on a quiet machine.
+On six busy cores, with the threshold for one pass lowered, the rows with and without loss passed all their checks at both sizes.
 
 ## What bounds the miss
 
