@@ -58,10 +58,16 @@ impl DiskThreads {
             (unbounded::<Task>(), self.outcomes.0.clone(), self.threads.len());
         let started = thread::Builder::new().name("disk".into()).spawn(move || {
             for task in tasks {
+                let (began, kind) = (std::time::Instant::now(), match &task {
+                    Task::Open(_) => "open", Task::Turn(_) => "turn", Task::Plan(_) => "plan", Task::Recall(_) => "recall",
+                    Task::Foresee(_) => "foresee", Task::FindHolders(_) => "holders", Task::Decode(_) => "decode", Task::Write(_) => "write",
+                    Task::Sync(_) => "sync", Task::Grow(_) => "grow", Task::Shrink(_) => "shrink", Task::Check(..) => "check", Task::List(_) => "list",
+                    Task::Serve(_) => "serve", Task::SaveRecord(_) => "record", Task::WriteLease(..) => "lease" });
                 // A worker that lost a task would look healthy and never finish; a dead one is restarted.
                 let done = catch_unwind(AssertUnwindSafe(|| {
                     task.run_and_send(&*disk, |link, pieces| lanes.send(link, pieces))
                 }));
+                tracing::debug!(kind, us = began.elapsed().as_micros(), "task");
                 if outcomes.send((number, done.unwrap_or_else(|_| std::process::abort()))).is_err()
                     || waker.wake().is_err()
                 {

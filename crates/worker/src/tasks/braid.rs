@@ -59,10 +59,27 @@ impl BraidToDecode {
         }
     }
 
+    pub(super) fn sized_wants(&self) -> impl Iterator<Item = (RecordId, u64)> {
+        let cast = self.cast();
+        self.wants.iter().filter_map(move |&it| Some((it, self.block.header.longest(cast.mask_of(it)?))))
+    }
+
+    /// The (offset, length) stretches of the data file that have this block's part of the side information.
+    pub(super) fn side_stretches(&self) -> impl Iterator<Item = (u64, u64)> {
+        let cast = self.cast();
+        let stretches = move |(record, read): &'_ (RecordId, ReadTask)| {
+            Some(Vec::from_iter(read.stretches(self.block.header.span_of_xor(cast.mask_of(*record)?))))
+        };
+        self.side_information.iter().filter_map(stretches).flatten()
+    }
+
+    fn cast(&self) -> Cast {
+        Cast(std::array::from_fn(|at| self.block.header.labels.get(at).map(|label| label.sample)))
+    }
+
     /// The mask of each term, and a recipe for each want that follows from them.
     fn recipes(&mut self) -> (SmallVec<[Mask; 8]>, SmallVec<[Recipe; 3]>) {
-        let header = &self.block.header;
-        let cast = Cast(std::array::from_fn(|at| header.labels.get(at).map(|label| label.sample)));
+        let (header, cast) = (&self.block.header, self.cast());
         let mut terms = SmallVec::from_slice(&header.packets);
         self.side_information
             .retain(|(record, _)| cast.mask_of(*record).map(|mask| terms.push(mask)).is_some());

@@ -39,7 +39,7 @@ pub struct Backlog {
     /// For so many decoded blocks, the plan has learnt the sizes.
     announced: usize,
     /// The size of the blocks that have yet to leave.
-    bytes: u64,
+    pub bytes: u64,
     /// The size of those that have left for the write that is under way.
     writing_bytes: u64,
     most_bytes: u64,
@@ -111,6 +111,12 @@ impl Backlog {
         }
     }
 
+    /// Whether the next block to decode has a record of at least this size.
+    pub fn begins_with_long(&self, least_bytes: u64) -> bool {
+        let is_long = |it: &reshuffle_plan::Label| it.size >= least_bytes;
+        matches!(self.waiting.front(), Some(Arrived::FromSender(it)) if it.header.labels.iter().any(is_long))
+    }
+
     /// Absent if too little waits, or enough is being decoded.
     pub fn begin_decode(&mut self, now: Time, at_once: usize, policy: &Policy) -> Option<DecodeTask> {
         let is_busy = self.decoding.iter().filter(|batch| batch.is_none()).count() >= at_once;
@@ -138,7 +144,7 @@ impl Backlog {
         self.decode_at.take_if(|_| self.waiting.is_empty());
         let batch = self.first_batch + self.decoding.len() as u64;
         self.decoding.push_back(None);
-        Some(DecodeTask { batch, blocks, buffers: self.buffers.clone() })
+        Some(DecodeTask { batch, blocks, buffers: self.buffers.clone(), landing: None })
     }
 
     pub fn finish_decode(&mut self, decoded: Decoded) {
