@@ -30,6 +30,7 @@ pub struct DiskThreads {
     threads: Vec<(Sender<Task>, usize)>,
     /// The one that has finished last gets the next task, since its buffers are the warmest.
     idle: Vec<usize>,
+    planner: Option<usize>,
     under_way: usize,
     outcomes: (Sender<Outcome>, Receiver<Outcome>),
 }
@@ -46,6 +47,7 @@ impl DiskThreads {
             width,
             threads: Vec::new(),
             idle: Vec::new(),
+            planner: None,
             under_way: 0,
             outcomes: unbounded(),
         }
@@ -67,6 +69,9 @@ impl DiskThreads {
                 let done = catch_unwind(AssertUnwindSafe(|| {
                     task.run_and_send(&*disk, |link, pieces| lanes.send(link, pieces))
                 }));
+                if std::env::var("X_TRIMAT").is_ok_and(|it| it.contains(kind)) {
+                    unsafe { libc::malloc_trim(0) };
+                }
                 tracing::debug!(kind, us = began.elapsed().as_micros(), "task");
                 if outcomes.send((number, done.unwrap_or_else(|_| std::process::abort()))).is_err()
                     || waker.wake().is_err()
@@ -89,7 +94,14 @@ impl DiskPool for DiskThreads {
     fn submit(&mut self, task: Task) {
         self.under_way += 1;
         assert!(self.under_way <= Task::MOST_AT_ONCE, "the worker has too many tasks under way");
-        let number = self.idle.pop().unwrap_or_else(|| self.start_thread());
+        let is_long = matches!(task, Task::Open(_) | Task::Turn(_) | Task::Plan(_) | Task::Foresee(_)) && std::env::var_os("X_PIN").is_some();
+        let number = match self.planner {
+            Some(number) if is_long && self.threads[number].1 == 0 => number,
+            _ => self.idle.pop().unwrap_or_else(|| self.start_thread()),
+        };
+        if is_long {
+            self.planner.get_or_insert(number);
+        }
         let (inbox, tasks) = &mut self.threads[number];
         *tasks += 1;
         inbox.send(task).expect("a thread ends only after the pool");
@@ -107,7 +119,7 @@ impl DiskPool for DiskThreads {
         let (number, done) = self.outcomes.1.try_recv().ok()?;
         self.under_way -= 1;
         self.threads[number].1 -= 1;
-        self.idle.extend((self.threads[number].1 == 0).then_some(number));
+        self.idle.extend((self.threads[number].1 == 0 && self.planner != Some(number)).then_some(number));
         Some(done)
     }
 }

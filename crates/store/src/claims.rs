@@ -16,8 +16,6 @@ use crate::{
     store::PREFETCHED,
 };
 
-/// About what a record with a short key takes.
-const RECORD_BYTES: u64 = 80;
 /// A damaged file may claim any length.
 const MOST_EXPECTED_RECORDS: u64 = 16 << 20;
 
@@ -41,9 +39,12 @@ impl Claims {
         read_errors: ReadErrors,
     ) -> Result<Self, OpenError> {
         let (mut undisputed, mut sequences, mut disputed) = (Holdings::default(), Vec::new(), Vec::new());
-        undisputed.expect((index_bytes / RECORD_BYTES).min(MOST_EXPECTED_RECORDS) as usize);
         let (mut is_of_other_job, mut last_sequence) = (false, 0);
         let mut hold = |found: &mut Vec<(u64, Held)>| {
+            if undisputed.room() < found.len() {
+                let more = expected_records(found, index_bytes);
+                undisputed.expect(more.max(undisputed.len() / 4));
+            }
             undisputed.prefetch(&Vec::from_iter(found.iter().map(|(_, held)| held.sample)));
             for (sequence, held) in found.drain(..) {
                 let is_within =
@@ -132,6 +133,15 @@ impl Claims {
         sort_long_by_key(&mut extents, |&(offset, _)| offset);
         extents
     }
+}
+
+/// How many records the index has from the first of these on, if the later ones are nearly as long. An estimate that falls
+/// short has the store's table made anew, which is a third of the time that opening takes.
+fn expected_records(found: &[(u64, Held)], index_bytes: u64) -> usize {
+    let (count, bytes) = (found.len() as u64, found.iter().map(|(_, held)| held.slot.len()).sum::<u64>());
+    let rest_bytes = index_bytes - found.last().map_or(index_bytes, |(_, held)| held.slot.end());
+    let later = rest_bytes.saturating_mul(count) / bytes.max(1);
+    (count + (later + later / 16).min(MOST_EXPECTED_RECORDS)) as usize
 }
 
 /// In order: at least one byte of each of the sorted extents that overlaps another, and none of any other.

@@ -135,6 +135,11 @@ impl Holdings {
         self.extents.checked_div(self.len() as u64).unwrap_or(0)
     }
 
+    /// How many more fit before memory must grow.
+    pub fn room(&self) -> usize {
+        self.rows.capacity().min(self.row_numbers.capacity()) - self.rows.len()
+    }
+
     /// Makes room for so many more, and gives back what is beyond that.
     pub fn expect(&mut self, more: usize) {
         self.rows.shrink_to(self.rows.len() + more);

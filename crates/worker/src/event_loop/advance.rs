@@ -117,6 +117,9 @@ impl Worker {
         if self.record.has_lost_additions() {
             cache.policy.distrust_added_samples();
         }
+        let waits = std::env::var_os("X_DEFER").is_some() && state.just_released().is_some_and(|it| it.samples.len() > 200_000)
+            && self.trainers.listings.coming().is_none_or(|it| it.is_scanning_the_store());
+        if !waits {
         state.plan_if_due(
             self.heritage.as_ref(),
             self.trainers.rounds.misses.are_random(),
@@ -124,6 +127,7 @@ impl Worker {
             cache,
             &mut self.pool,
         );
+        }
         if !state.awaits_drain() {
             state.apply_plan(now, cache);
         }

@@ -62,7 +62,7 @@ impl Backlog {
             announced: 0,
             bytes: 0,
             writing_bytes: 0,
-            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
+            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, std::env::var("X_BACKLOG").map_or(MOST_BYTES, |it| it.parse().unwrap())),
             buffers: Pool::keeping(IDLE_BUFFER_BYTES),
             accepted: 0,
             taken: 0,
