@@ -39,7 +39,7 @@ impl DiskThreads {
     pub fn new(disk: Arc<dyn Disk>, waker: Arc<Waker>, lanes: Lanes) -> Self {
         // Half of the cores are left to the trainers.
         let width = thread::available_parallelism().map_or(0, |cores| cores.get() / 2).clamp(2, MOST_WIDTH);
-        let disk = LaneDisk { disk, least_sample_bytes: LEAST_LANDED_BYTES };
+        let disk = LaneDisk { disk, least_sample_bytes: std::env::var("X_LANDED").map_or(LEAST_LANDED_BYTES, |it| it.parse().unwrap()) };
         Self {
             disk,
             waker,

@@ -146,10 +146,9 @@ impl Landing {
         let landed = |(sample, place): (&&Verified, Option<(u64, Extents)>)| {
             let (label, ticket) = (sample.label().clone(), place?.0);
             self.ground().taken.entry(ticket).and_modify(|taken| taken.is_written = true);
-            let original_size = OriginalSize::of(&label, sample.bytes(), true);
             Some(Landed {
                 label,
-                original_size,
+                original_size: sample.original_size,
                 checksum: sample.checksum().map(Box::new),
                 ticket,
                 landing: self.clone(),

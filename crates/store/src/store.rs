@@ -275,9 +275,8 @@ impl Store {
     /// Any earlier copy or draft of it is removed.
     pub fn put(&mut self, sample: Verified, cohort: Cohort, round: Round) -> Result<(), Rejected> {
         self.keep_checksum(sample.label().record, sample.checksum());
-        let (label, bytes) = sample.into_parts();
+        let (original_size, (label, bytes)) = (sample.original_size, sample.into_parts());
         let extents = self.allocate(&label, cohort)?;
-        let original_size = OriginalSize::of(&label, &bytes, true);
         self.hold(label, extents.clone(), original_size, cohort, Some(round))?;
         self.add_chunk(extents, 0, bytes);
         Ok(())

@@ -6,7 +6,7 @@ use reshuffle_plan::{
     hash::{hash, hash_each},
 };
 
-use crate::checksums::Checksum;
+use crate::{checksums::Checksum, original_size::OriginalSize};
 
 /// Bytes, and the hash that they have.
 pub struct Hashed {
@@ -34,6 +34,8 @@ pub struct Verified {
     bytes: Bytes,
     /// Made while the bytes are still in the core's cache. It is boxed since most samples are short, and have none.
     checksum: Option<Box<Checksum>>,
+    /// Read from the first bytes at that time too.
+    pub(crate) original_size: OriginalSize,
 }
 
 impl Verified {
@@ -52,7 +54,8 @@ impl Verified {
     }
 
     fn new(label: RecordLabel, bytes: Bytes) -> Self {
-        Self { checksum: Checksum::of(&bytes, &label.hash).map(Box::new), label, bytes }
+        let original_size = OriginalSize::of(&label, &bytes, true);
+        Self { checksum: Checksum::of(&bytes, &label.hash).map(Box::new), original_size, label, bytes }
     }
 
     pub(crate) fn checksum(&self) -> Option<Checksum> {

@@ -90,6 +90,8 @@ impl Worker {
         let awaits_a_drop = self.record.holder().record().is_some_and(|it| {
             it.number > state.record_number && it.payload.spec.removals().len() > state.spec.removals().len()
         });
+        self.receiver.peers.awaits_the_record =
+            !self.record.has_dealt_with(state.record_number) && std::env::var_os("X_RECORD").is_some();
         state.withholds_the_slice = awaits_a_drop || !self.record.has_dealt_with(state.record_number);
     }
 
