@@ -14,7 +14,7 @@ if [ $2 = a ]; then
     for v in old new X_DEFER=1; do
         echo "restart $v:" $(with $v python3 benchmarks/replaced_machine.py --transport peers --slice-samples 500000 --keep-folder | tail -3 | cut -d'|' -f3)
     done
-    for v in old new X_RECORD=1; do
+    for v in old X_FOLLOW=1 new; do
         echo "cold $v:" $(with $v python3 benchmarks/cold_epoch.py --sizes 1000000 --workers 8 --slice-mb 200 --epochs 4 | tail -1)
     done
     for v in old new X_PIN=1 "X_PIN=1 X_TRIM=1000000" MALLOC_ARENA_MAX=4; do

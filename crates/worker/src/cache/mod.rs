@@ -108,8 +108,9 @@ impl SampleCache {
     pub fn switch_plan(&mut self, now: Time, new: DiskPlanInput) {
         assert!(self.is_drained(), "a plan is changed only between writes");
         let is_read_as_it_comes = new.is_filling || new.share.has_rounds;
+        let stream = new.share.stream;
         self.policy.switch_plan(new);
-        self.reservation.begin_plan(&mut self.policy, is_read_as_it_comes);
+        self.reservation.begin_plan(&mut self.policy, is_read_as_it_comes, stream);
         self.pipeline.begin_plan(now, &self.policy);
     }
 

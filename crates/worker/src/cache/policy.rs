@@ -134,7 +134,7 @@ impl Policy {
         let to_remove = [self.plan.take_spent(), self.plan.shed_excess()].concat();
         self.store.remove_all(&to_remove);
         self.store.expect(self.plan.expected_growth());
-        self.store.set_roomy(self.plan.spare_bytes() / 3 >= self.plan.slice_bytes() / 2);
+        self.store.set_roomy(self.is_roomy());
         // What trainers wait for stays pinned even where it is not held.
         for sample in still_pinned {
             self.plan.pin(sample);
@@ -152,6 +152,11 @@ impl Policy {
         assert_eq!(self.plan.used_bytes(), self.store.used_bytes(), "the plan and the store disagree");
         self.note_shortage();
         tracing::debug!(budget_bytes = self.plan.budget_bytes(), "a new disk plan");
+    }
+
+    /// Whether the budget has room for two slices and half of a third.
+    pub(super) fn is_roomy(&self) -> bool {
+        self.plan.spare_bytes() / 3 >= self.plan.slice_bytes() / 2
     }
 
     /// Whether the manifest could have this size for the sample.

@@ -17,6 +17,7 @@
 use std::{io, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
+use reshuffle_plan::Stream;
 use reshuffle_store::{
     FileSystem, IndexGrowth, Repack,
     tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
@@ -38,6 +39,8 @@ const LAST_ROOM_BYTES: u64 = 1 << 20;
 const STEP_DIVISOR: u64 = 16;
 /// A repack gets so many times the least room that it needs. More would spare it syncs, and cost fetches.
 const REPACK_ROOMS: u64 = 4;
+/// Between peers, a roomy file is not lengthened for less than this part of a slice.
+const LEAST_GROWTH_DIVISOR: u64 = 8;
 
 pub struct Reservation {
     phase: Phase,
@@ -49,6 +52,9 @@ pub struct Reservation {
     overdraft_bytes: u64,
     /// The part of the file that side information leaves free. It is set once a plan.
     headroom_bytes: u64,
+    /// Whether the last of the budget would only hold older copies for peers. With uneven sizes the budget rises and falls a
+    /// little from epoch to epoch. A file that followed it would have to move samples just as trainers wait for their slice.
+    has_room_to_spare: bool,
     /// What the last room check asked for, as (needed, wanted). Asking for no more before the next would be futile.
     asked_for: (u64, u64),
     /// A write or a sync has found the disk full since the last room check. A quota shows in no other way.
@@ -98,6 +104,7 @@ impl Reservation {
             for_index_bytes: 0,
             overdraft_bytes: 0,
             headroom_bytes: 0,
+            has_room_to_spare: false,
             asked_for: (0, 0),
             was_refused: false,
             index_growth: IndexGrowth::Allowed,
@@ -111,7 +118,8 @@ impl Reservation {
     }
 
     /// No repack can come before trainers get a slice that they `read_as_it_comes`.
-    pub(super) fn begin_plan(&mut self, policy: &mut Policy, read_as_it_comes: bool) {
+    pub(super) fn begin_plan(&mut self, policy: &mut Policy, read_as_it_comes: bool, stream: Stream) {
+        self.has_room_to_spare = stream == Stream::Exchange && !read_as_it_comes && policy.is_roomy() && std::env::var_os("X_FOLLOW").is_none();
         (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
         self.headroom_bytes = headroom_bytes(&policy.store);
         self.repacking = if read_as_it_comes { Repacking::Over } else { Repacking::NotYet };
@@ -317,7 +325,13 @@ impl Reservation {
 
     /// Two lengths of the file: what the slices need, and what it should be, which is the budget or less.
     fn lengths(&self, policy: &Policy) -> (u64, u64) {
-        let most = policy.plan.budget_bytes().min(policy.plan.most_useful_bytes());
+        let mut most = policy.plan.budget_bytes().min(policy.plan.most_useful_bytes());
+        let file_bytes = policy.store.capacity_bytes();
+        if self.has_room_to_spare
+            && most.saturating_sub(file_bytes) < policy.plan.slice_bytes() / LEAST_GROWTH_DIVISOR
+        {
+            most = most.min(file_bytes);
+        }
         let needed = self.needed_bytes(policy).min(most);
         (needed, self.side_information_limit(policy).clamp(needed, most))
     }
