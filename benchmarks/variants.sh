@@ -17,14 +17,14 @@ if [ $2 = a ]; then
     for v in old X_FOLLOW=1 new; do
         echo "cold $v:" $(with $v python3 benchmarks/cold_epoch.py --sizes 1000000 --workers 8 --slice-mb 200 --epochs 4 | tail -1)
     done
-    for v in old new X_PIN=1 "X_PIN=1 X_TRIM=1000000" MALLOC_ARENA_MAX=4; do
+    for v in old new X_PIN=1 "X_PIN=1 MALLOC_ARENA_MAX=4"; do
         echo "16 $v:" $(with "$v" reshuffle bench --transport peers --workers 16 --samples 4000000 --sample-size 500 --epochs 4 --dir /dev/shm/run --json | python3 benchmarks/variants.py)
         rm -rf /dev/shm/run
     done
 else
-    { for v in new X_HINT=1 D=1 "D=1 X_HINT=1" "D=1 X_HINT=1 X_LAND=1"; do coded "$v" 1000000 --slice-samples 1200; done
-      for v in new X_HINT=1 "X_HINT=1 X_KEEP_RA=1"; do coded "$v" 4000 --slice-samples 60000; done; } > /tmp/coded &
-    for v in old new X_PIN=1 "X_PIN=1 X_TRIM=1000000" MALLOC_ARENA_MAX=4 X_BACKLOG=12000000 X_LANDED=1 X_HUGE=1; do peers "$v" 4KB; done
+    { for v in new X_HINT=1 D=1 "D=1 X_HINT=1" "D=1 X_HINT=1 X_LAND=1"; do coded "$v" 1000000 --slice-samples 1000; done
+      for v in new X_HINT=1; do coded "$v" 4000 --slice-samples 30000; done; } > /tmp/coded &
+    for v in old new X_PIN=1 "X_PIN=1 MALLOC_ARENA_MAX=4" X_BACKLOG=12000000 X_LANDED=1 X_HUGE=1; do peers "$v" 4KB; done
     for v in new X_LAND=1; do peers $v 1MB worker; done
     wait; cat /tmp/coded
 fi
