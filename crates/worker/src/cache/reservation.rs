@@ -39,8 +39,8 @@ const LAST_ROOM_BYTES: u64 = 1 << 20;
 const STEP_DIVISOR: u64 = 16;
 /// A repack gets so many times the least room that it needs. More would spare it syncs, and cost fetches.
 const REPACK_ROOMS: u64 = 4;
-/// Between peers, a roomy file is not lengthened for less than this part of a slice.
-const LEAST_GROWTH_DIVISOR: u64 = 8;
+/// A file with room to spare shrinks by this part of a slice more than it must, and grows only by twice that or more.
+const SLACK_DIVISOR: u64 = 16;
 
 pub struct Reservation {
     phase: Phase,
@@ -325,15 +325,20 @@ impl Reservation {
 
     /// Two lengths of the file: what the slices need, and what it should be, which is the budget or less.
     fn lengths(&self, policy: &Policy) -> (u64, u64) {
-        let mut most = policy.plan.budget_bytes().min(policy.plan.most_useful_bytes());
-        let file_bytes = policy.store.capacity_bytes();
-        if self.has_room_to_spare
-            && most.saturating_sub(file_bytes) < policy.plan.slice_bytes() / LEAST_GROWTH_DIVISOR
-        {
-            most = most.min(file_bytes);
-        }
+        let most = self.longest_bytes(policy);
         let needed = self.needed_bytes(policy).min(most);
         (needed, self.side_information_limit(policy).clamp(needed, most))
+    }
+
+    /// The budget, or a little less where [the file need not follow that](Self::has_room_to_spare).
+    fn longest_bytes(&self, Policy { plan, store, .. }: &Policy) -> u64 {
+        let (budget, useful, file) = (plan.budget_bytes(), plan.most_useful_bytes(), store.capacity_bytes());
+        let slack = if self.has_room_to_spare { plan.slice_bytes() / SLACK_DIVISOR } else { 0 };
+        match budget.checked_sub(file) {
+            None => useful.min(budget.saturating_sub(slack)),
+            Some(growth) if growth < 2 * slack && budget < useful => file,
+            Some(_) => useful.min(budget),
+        }
     }
 
     /// How long side information may make the data file, if that is less than the budget.
