@@ -138,7 +138,7 @@ pub fn keep_freed_memory() {
     #[cfg(target_env = "gnu")]
     for setting in [libc::M_TRIM_THRESHOLD, libc::M_MMAP_THRESHOLD] {
         // SAFETY: this only sets a number, under the allocator's own lock.
-        unsafe { libc::mallopt(setting, std::env::var(if setting == libc::M_TRIM_THRESHOLD { "X_TRIM" } else { "X_MMAP" }).map_or(4 << 20, |it| it.parse().unwrap())) };
+        unsafe { libc::mallopt(setting, 4 << 20) };
     }
 }
 

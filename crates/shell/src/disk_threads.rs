@@ -20,7 +20,7 @@ const LEAST_LANDED_BYTES: u64 = 32 << 10;
 type Outcome = (usize, Done);
 
 /// Each task gets a thread at once, so a slow one delays no other. Threads are started only as they are needed,
-/// since a benchmark runs a thousand workers on one machine. There are at most [`Task::MOST_AT_ONCE`].
+/// since a benchmark runs a thousand workers on one machine. There are at most [`Task::MOST_AT_ONCE`] and one.
 pub struct DiskThreads {
     disk: LaneDisk,
     waker: Arc<Waker>,
@@ -30,6 +30,8 @@ pub struct DiskThreads {
     threads: Vec<(Sender<Task>, usize)>,
     /// The one that has finished last gets the next task, since its buffers are the warmest.
     idle: Vec<usize>,
+    /// The thread that is kept for tasks with long tables, and is never among the idle ones. The allocator keeps what
+    /// a thread has freed for that thread, so each that ran such a task would go on holding as much.
     planner: Option<usize>,
     under_way: usize,
     outcomes: (Sender<Outcome>, Receiver<Outcome>),
@@ -39,7 +41,7 @@ impl DiskThreads {
     pub fn new(disk: Arc<dyn Disk>, waker: Arc<Waker>, lanes: Lanes) -> Self {
         // Half of the cores are left to the trainers.
         let width = thread::available_parallelism().map_or(0, |cores| cores.get() / 2).clamp(2, MOST_WIDTH);
-        let disk = LaneDisk { disk, least_sample_bytes: std::env::var("X_LANDED").map_or(LEAST_LANDED_BYTES, |it| it.parse().unwrap()) };
+        let disk = LaneDisk { disk, least_sample_bytes: LEAST_LANDED_BYTES };
         Self {
             disk,
             waker,
@@ -53,6 +55,15 @@ impl DiskThreads {
         }
     }
 
+    fn thread_for(&mut self, task: &Task) -> usize {
+        let planner = self.planner.filter(|&it| task.makes_long_tables() && self.threads[it].1 == 0);
+        let number = planner.or_else(|| self.idle.pop()).unwrap_or_else(|| self.start_thread());
+        if task.makes_long_tables() {
+            self.planner.get_or_insert(number);
+        }
+        number
+    }
+
     /// Returns its number, or that of the least busy thread if the system refuses another.
     fn start_thread(&mut self) -> usize {
         let (disk, waker, lanes) = (self.disk.disk.clone(), self.waker.clone(), self.lanes.clone());
@@ -60,19 +71,10 @@ impl DiskThreads {
             (unbounded::<Task>(), self.outcomes.0.clone(), self.threads.len());
         let started = thread::Builder::new().name("disk".into()).spawn(move || {
             for task in tasks {
-                let (began, kind) = (std::time::Instant::now(), match &task {
-                    Task::Open(_) => "open", Task::Turn(_) => "turn", Task::Plan(_) => "plan", Task::Recall(_) => "recall",
-                    Task::Foresee(_) => "foresee", Task::FindHolders(_) => "holders", Task::Decode(_) => "decode", Task::Write(_) => "write",
-                    Task::Sync(_) => "sync", Task::Grow(_) => "grow", Task::Shrink(_) => "shrink", Task::Check(..) => "check", Task::List(_) => "list",
-                    Task::Serve(_) => "serve", Task::SaveRecord(_) => "record", Task::WriteLease(..) => "lease" });
                 // A worker that lost a task would look healthy and never finish; a dead one is restarted.
                 let done = catch_unwind(AssertUnwindSafe(|| {
                     task.run_and_send(&*disk, |link, pieces| lanes.send(link, pieces))
                 }));
-                if std::env::var("X_TRIMAT").is_ok_and(|it| it.contains(kind)) {
-                    unsafe { libc::malloc_trim(0) };
-                }
-                tracing::debug!(kind, us = began.elapsed().as_micros(), "task");
                 if outcomes.send((number, done.unwrap_or_else(|_| std::process::abort()))).is_err()
                     || waker.wake().is_err()
                 {
@@ -94,14 +96,7 @@ impl DiskPool for DiskThreads {
     fn submit(&mut self, task: Task) {
         self.under_way += 1;
         assert!(self.under_way <= Task::MOST_AT_ONCE, "the worker has too many tasks under way");
-        let is_long = matches!(task, Task::Open(_) | Task::Turn(_) | Task::Plan(_) | Task::Foresee(_)) && std::env::var_os("X_PIN").is_some();
-        let number = match self.planner {
-            Some(number) if is_long && self.threads[number].1 == 0 => number,
-            _ => self.idle.pop().unwrap_or_else(|| self.start_thread()),
-        };
-        if is_long {
-            self.planner.get_or_insert(number);
-        }
+        let number = self.thread_for(&task);
         let (inbox, tasks) = &mut self.threads[number];
         *tasks += 1;
         inbox.send(task).expect("a thread ends only after the pool");
@@ -119,7 +114,8 @@ impl DiskPool for DiskThreads {
         let (number, done) = self.outcomes.1.try_recv().ok()?;
         self.under_way -= 1;
         self.threads[number].1 -= 1;
-        self.idle.extend((self.threads[number].1 == 0 && self.planner != Some(number)).then_some(number));
+        let is_idle = self.threads[number].1 == 0 && self.planner != Some(number);
+        self.idle.extend(is_idle.then_some(number));
         Some(done)
     }
 }

@@ -315,10 +315,8 @@ impl Disk for FolderDisk {
         if self.is_on_tmpfs {
             return;
         }
-        // A worker that serves says what it will read, and the kernel's guesses would push that out of the cache.
-        if std::env::var_os("X_KEEP_RA").is_none() {
-            hints::read_no_further(self.handle(file));
-        }
+        // A worker that serves or decodes says what it will read, and the kernel's guesses would push that out of the cache.
+        hints::read_no_further(self.handle(file));
         let mut stretches = Vec::from_iter(stretches);
         stretches.sort_unstable();
         let near = |len| if len <= SHORT_SAMPLE_BYTES { NEAR_SHORT_BYTES } else { DEVICE_BLOCK_BYTES };

@@ -51,7 +51,7 @@ pub fn grow(file: &File, bytes: Range<u64>) {
         while let Some(offset) = Some(next.fetch_add(STEP_BYTES, Relaxed)).filter(|&offset| offset < end) {
             let outcome = collapse(file, offset..end.min(offset + STEP_BYTES));
             let due = MAY_LAG_BY + Duration::from_secs_f64((offset - start) as f64 / LEAST_BYTES_PER_SECOND);
-            if outcome.is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock) || began.elapsed() > due && std::env::var_os("X_HUGE").is_none() {
+            if outcome.is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock) || began.elapsed() > due {
                 next.store(end, Relaxed);
             }
         }

@@ -185,17 +185,13 @@ impl SampleCache {
     pub fn poll(&mut self, now: Time, demands: Demands, pool: &mut dyn DiskPool) -> Option<Time> {
         self.reservation.yields_room = demands.yields_room;
         self.pipeline.begin_turn(now, demands, &mut self.policy);
-        let lands_from_bytes = self.lands_from_bytes.filter(|_| std::env::var_os("X_LAND").is_some());
         if !self.store().is_writing() {
-            if let Some(bytes) = lands_from_bytes.filter(|_| !demands.must_drain && !self.reservation.is_moving()) {
-                self.pipeline.begin_landing_decodes(now, bytes, &mut self.policy, pool);
-            }
             match self.next_change_of_the_files(now, demands) {
                 Some(task) => pool.submit(task),
                 None => self.pipeline.note_all_written(now, &mut self.policy),
             }
         }
-        let due_at = self.pipeline.end_turn(now, self.reservation.is_moving(), lands_from_bytes, &mut self.policy, pool);
+        let due_at = self.pipeline.end_turn(now, self.reservation.is_moving(), &mut self.policy, pool);
         self.reservation.room_check_at().filter(|&at| at > now).into_iter().chain(due_at).min()
     }
 

@@ -132,38 +132,11 @@ impl Pipeline {
         }
     }
 
-    /// Starts the decodes of long records, with room for them to land in. No write may be under way.
-    pub(super) fn begin_landing_decodes(
-        &mut self,
-        now: Time,
-        least_bytes: u64,
-        policy: &mut Policy,
-        pool: &mut dyn DiskPool,
-    ) {
-        while self.backlog.begins_with_long(least_bytes)
-            && let Some(mut task) = self.backlog.begin_decode(now, pool.width(), policy)
-        {
-            let wants = task.blocks.iter().flat_map(|block| block.whole_wants());
-            let long = Vec::from_iter(wants.filter(|&(_, size)| size >= least_bytes));
-            let bytes: u64 = long.iter().map(|&(_, size)| size).sum();
-            let has_room = policy.plan.has_room(bytes + policy.store.lent_bytes() + self.backlog.bytes);
-            tracing::debug!(has_room, "landing");
-            if has_room && !policy.erasure.is_pending() {
-                let landing = policy.store.landing().clone();
-                landing.expect(long.iter().map(|&(it, size)| (it, policy.plan.cohort_of(it), size)));
-                policy.store.lend_room();
-                task.landing = Some((landing, long.into_iter().map(|(record, _)| record).collect()));
-            }
-            pool.submit(Task::Decode(task));
-        }
-    }
-
     /// Starts the syncs, decodes and checks that are due. Returns when the next is, if no task ends before.
     pub(super) fn end_turn(
         &mut self,
         now: Time,
         is_moving: bool,
-        lands_from_bytes: Option<u64>,
         policy: &mut Policy,
         pool: &mut dyn DiskPool,
     ) -> Option<Time> {
@@ -176,7 +149,6 @@ impl Pipeline {
         // A decode would lose its side information to a move.
         while !self.demands.must_drain
             && !is_moving
-            && !lands_from_bytes.is_some_and(|it| self.backlog.begins_with_long(it))
             && let Some(task) = self.backlog.begin_decode(now, pool.width(), policy)
         {
             pool.submit(Task::Decode(task));

@@ -1,7 +1,8 @@
 //! The length of the data file, which is the one limit on what a worker holds.
 //!
-//! The whole budget is reserved as soon as there is a plan, so writing a sample never needs room. On a file system
-//! that is nearly full, two more rules let workers share it:
+//! The whole budget is reserved as soon as there is a plan, so writing a sample never needs room. Only a file between
+//! peers that has room to spare may stay an eighth of a slice short of it. On a file system that is nearly full,
+//! two more rules let workers share it:
 //!
 //! - Its last megabyte may be taken for a slice, but not for side information.
 //! - A worker that finds that megabyte gone shrinks its file by a step, as far down as its slice needs, since
@@ -119,7 +120,7 @@ impl Reservation {
 
     /// No repack can come before trainers get a slice that they `read_as_it_comes`.
     pub(super) fn begin_plan(&mut self, policy: &mut Policy, read_as_it_comes: bool, stream: Stream) {
-        self.has_room_to_spare = stream == Stream::Exchange && !read_as_it_comes && policy.is_roomy() && std::env::var_os("X_FOLLOW").is_none();
+        self.has_room_to_spare = stream == Stream::Exchange && !read_as_it_comes && policy.is_roomy();
         (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
         self.headroom_bytes = headroom_bytes(&policy.store);
         self.repacking = if read_as_it_comes { Repacking::Over } else { Repacking::NotYet };

@@ -90,8 +90,6 @@ impl Worker {
         let awaits_a_drop = self.record.holder().record().is_some_and(|it| {
             it.number > state.record_number && it.payload.spec.removals().len() > state.spec.removals().len()
         });
-        self.receiver.peers.awaits_the_record =
-            !self.record.has_dealt_with(state.record_number) && std::env::var_os("X_RECORD").is_some();
         state.withholds_the_slice = awaits_a_drop || !self.record.has_dealt_with(state.record_number);
     }
 
@@ -119,9 +117,6 @@ impl Worker {
         if self.record.has_lost_additions() {
             cache.policy.distrust_added_samples();
         }
-        let waits = std::env::var_os("X_DEFER").is_some() && state.just_released().is_some_and(|it| it.samples.len() > 200_000)
-            && self.trainers.listings.coming().is_none_or(|it| it.is_scanning_the_store());
-        if !waits {
         state.plan_if_due(
             self.heritage.as_ref(),
             self.trainers.rounds.misses.are_random(),
@@ -129,7 +124,6 @@ impl Worker {
             cache,
             &mut self.pool,
         );
-        }
         if !state.awaits_drain() {
             state.apply_plan(now, cache);
         }

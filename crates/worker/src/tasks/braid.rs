@@ -59,18 +59,11 @@ impl BraidToDecode {
         }
     }
 
-    pub(super) fn sized_wants(&self) -> impl Iterator<Item = (RecordId, u64)> {
-        let cast = self.cast();
-        self.wants.iter().filter_map(move |&it| Some((it, self.block.header.longest(cast.mask_of(it)?))))
-    }
-
-    /// The (offset, length) stretches of the data file that have this block's part of the side information.
-    pub(super) fn side_stretches(&self) -> impl Iterator<Item = (u64, u64)> {
-        let cast = self.cast();
-        let stretches = move |(record, read): &'_ (RecordId, ReadTask)| {
-            Some(Vec::from_iter(read.stretches(self.block.header.span_of_xor(cast.mask_of(*record)?))))
-        };
-        self.side_information.iter().filter_map(stretches).flatten()
+    /// The side information that this braid has a use for, and the block's span of each record.
+    pub(super) fn side_spans(&self) -> impl Iterator<Item = (&ReadTask, Range<u64>)> {
+        let (header, cast) = (&self.block.header, self.cast());
+        let listed = self.side_information.iter();
+        listed.filter_map(move |(record, read)| Some((read, header.span_of_xor(cast.mask_of(*record)?))))
     }
 
     fn cast(&self) -> Cast {

@@ -4,7 +4,7 @@ use std::{io, mem, ops::Range};
 
 use bytes::Bytes;
 use reshuffle_plan::{Mask, RecordId, RecordLabel, bits};
-use reshuffle_store::{Disk, File, Hashed, Landed, Landing, PartHash, Verified, tasks::ReadTask};
+use reshuffle_store::{Disk, File, Hashed, Landed, PartHash, Verified, tasks::ReadTask};
 use reshuffle_wire::{
     block::{Block, Header, SCRATCH_BYTES},
     pool::{Buffer, Pool},
@@ -21,8 +21,6 @@ pub struct DecodeTask {
     pub batch: u64,
     pub blocks: Vec<BlockToDecode>,
     pub buffers: Pool,
-    /// Present if the task writes the long records that it yields. It has those that are expected to land.
-    pub landing: Option<(Landing, Vec<RecordId>)>,
 }
 
 /// What the cache counts as one block.
@@ -69,20 +67,6 @@ pub struct DecodedBlock {
 }
 
 impl DecodedBlock {
-    /// Blocks. Writes the whole records that can land.
-    pub fn land_all(blocks: &mut [Self], landing: &Landing, disk: &dyn Disk) {
-        let pieces = blocks.iter().flat_map(|block| &block.pieces);
-        let whole =
-            pieces.filter_map(|piece| if let Piece::Whole(sample) = piece { Some(sample) } else { None });
-        let landed = landing.write(disk, &Vec::from_iter(whole));
-        let pieces = blocks.iter_mut().flat_map(|block| &mut block.pieces);
-        for (piece, landed) in pieces.filter(|piece| matches!(piece, Piece::Whole(_))).zip(landed) {
-            if let Some(landed) = landed {
-                *piece = Piece::Landed(landed);
-            }
-        }
-    }
-
     /// Whether a hash is wrong though no side information can be to blame.
     pub fn is_spoilt(&self) -> bool {
         self.suspects.is_empty() && self.pieces.iter().any(|piece| matches!(piece, Piece::WrongHash(_)))
@@ -185,13 +169,7 @@ impl ArrivedBlock {
 
 impl DecodeTask {
     pub fn run(self, disk: &dyn Disk) -> Decoded {
-        if std::env::var_os("X_HINT").is_some() {
-            let mut stretches = Vec::new();
-            self.blocks.iter().for_each(|block| block.list_side_information(&mut stretches));
-            if !stretches.is_empty() {
-                disk.read_ahead(File::Data, &mut stretches.into_iter());
-            }
-        }
+        self.read_ahead(disk);
         let longest = self.blocks.iter().map(BlockToDecode::coded_bytes).max().unwrap_or(0);
         let mut scratch = self.buffers.take(longest.min(SCRATCH_BYTES));
         let (mut blocks, mut yields, mut to_hash) =
@@ -204,50 +182,32 @@ impl DecodeTask {
             yields.push(yielded);
             if unhashed_bytes >= HASHED_TOGETHER_BYTES || to_decode.peek().is_none() {
                 let mut hashed = Hashed::each(mem::take(&mut to_hash));
-                let first = blocks.len();
                 blocks.extend(yields.drain(..).map(|it| it.judge(&mut hashed)));
-                if let Some((landing, _)) = &self.landing {
-                    DecodedBlock::land_all(&mut blocks[first..], landing, disk);
-                }
                 unhashed_bytes = 0;
             }
         }
         drop(self.buffers.share(scratch));
-        if let Some((landing, expected)) = self.landing {
-            landing.forget(expected);
-        }
         Decoded { batch: self.batch, blocks }
+    }
+
+    /// Sets the disk to work on all of the batch's side information, whose reads would otherwise wait one by one. See
+    /// `journal/coded-workers-on-cold-disks.md`.
+    fn read_ahead(&self, disk: &dyn Disk) {
+        let mut stretches = Vec::new();
+        let mut add = |(read, span): (&ReadTask, Range<u64>)| stretches.extend(read.stretches(span));
+        for block in self.blocks.iter().filter(|_| !disk.is_memory()) {
+            match block {
+                BlockToDecode::Group(group) => group.side_spans().for_each(&mut add),
+                BlockToDecode::Braid(braid) => braid.side_spans().for_each(&mut add),
+            }
+        }
+        if !stretches.is_empty() {
+            disk.read_ahead(File::Data, &mut stretches.into_iter());
+        }
     }
 }
 
 impl BlockToDecode {
-    /// Each record that it should yield whole, and its size.
-    pub fn whole_wants(&self) -> SmallVec<[(RecordId, u64); 4]> {
-        match self {
-            Self::Group(GroupToDecode { block, .. }) | Self::Braid(BraidToDecode { block, .. })
-                if block.header.stripes() > 1 =>
-            {
-                SmallVec::new()
-            }
-            Self::Group(GroupToDecode { block, wants, .. }) => {
-                bits(*wants).map(|at| &block.header.labels[at]).map(|it| (it.sample.into(), it.size)).collect()
-            }
-            Self::Braid(braid) => braid.sized_wants().collect(),
-        }
-    }
-
-    /// Adds the (offset, length) stretches of the data file that decoding may read.
-    fn list_side_information(&self, stretches: &mut Vec<(u64, u64)>) {
-        match self {
-            Self::Group(GroupToDecode { block, wants: 1.., side_information }) => {
-                let held = side_information.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?)));
-                stretches.extend(held.flat_map(|(at, read)| read.stretches(block.header.span(at))));
-            }
-            Self::Group(_) => {}
-            Self::Braid(braid) => stretches.extend(braid.side_stretches()),
-        }
-    }
-
     fn coded_bytes(&self) -> usize {
         match self {
             Self::Group(GroupToDecode { block, .. }) | Self::Braid(BraidToDecode { block, .. }) => {
@@ -271,6 +231,12 @@ impl BlockToDecode {
 }
 
 impl GroupToDecode {
+    /// The side information that decoding may read, and the block's span of each sample.
+    fn side_spans(&self) -> impl Iterator<Item = (&ReadTask, Range<u64>)> {
+        let held = self.side_information.iter().enumerate().filter(|_| self.wants != 0);
+        held.filter_map(|(sample, read)| Some((read.as_ref()?, self.block.header.span(sample))))
+    }
+
     fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, to_hash: &mut Vec<Bytes>) -> Yield {
         let memory_bytes = self.block.memory_bytes();
         let Self { block: ArrivedBlock { header, mut bytes, payload_start }, wants, side_information } = self;

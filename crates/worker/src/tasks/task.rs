@@ -109,6 +109,11 @@ pub enum Priority {
 impl Task {
     pub const MOST_AT_ONCE: usize = 2 * MOST_WIDTH + MOST_SERVES + 4 * (1 + MOST_SWEEP_READS) + 8;
 
+    /// Whether it makes tables of all the samples of a slice.
+    pub fn makes_long_tables(&self) -> bool {
+        matches!(self, Self::Open(_) | Self::Turn(_) | Self::Plan(_) | Self::Foresee(_))
+    }
+
     /// As [`Self::run`], for a thread that can `send` a message on a link. That spares the loop an answer to a peer.
     pub fn run_and_send(self, disk: &dyn Disk, send: impl Fn(LinkId, [Bytes; 2])) -> Done {
         let Self::Serve(tasks) = self else { return self.run(disk) };

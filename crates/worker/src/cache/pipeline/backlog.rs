@@ -39,7 +39,7 @@ pub struct Backlog {
     /// For so many decoded blocks, the plan has learnt the sizes.
     announced: usize,
     /// The size of the blocks that have yet to leave.
-    pub bytes: u64,
+    bytes: u64,
     /// The size of those that have left for the write that is under way.
     writing_bytes: u64,
     most_bytes: u64,
@@ -62,7 +62,7 @@ impl Backlog {
             announced: 0,
             bytes: 0,
             writing_bytes: 0,
-            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, std::env::var("X_BACKLOG").map_or(MOST_BYTES, |it| it.parse().unwrap())),
+            most_bytes: (memory.bytes / MOST_SHARE_OF_MEMORY).clamp(1, MOST_BYTES),
             buffers: Pool::keeping(IDLE_BUFFER_BYTES),
             accepted: 0,
             taken: 0,
@@ -111,12 +111,6 @@ impl Backlog {
         }
     }
 
-    /// Whether the next block to decode has a record of at least this size.
-    pub fn begins_with_long(&self, least_bytes: u64) -> bool {
-        let is_long = |it: &reshuffle_plan::Label| it.size >= least_bytes;
-        matches!(self.waiting.front(), Some(Arrived::FromSender(it)) if it.header.labels.iter().any(is_long))
-    }
-
     /// Absent if too little waits, or enough is being decoded.
     pub fn begin_decode(&mut self, now: Time, at_once: usize, policy: &Policy) -> Option<DecodeTask> {
         let is_busy = self.decoding.iter().filter(|batch| batch.is_none()).count() >= at_once;
@@ -144,7 +138,7 @@ impl Backlog {
         self.decode_at.take_if(|_| self.waiting.is_empty());
         let batch = self.first_batch + self.decoding.len() as u64;
         self.decoding.push_back(None);
-        Some(DecodeTask { batch, blocks, buffers: self.buffers.clone(), landing: None })
+        Some(DecodeTask { batch, blocks, buffers: self.buffers.clone() })
     }
 
     pub fn finish_decode(&mut self, decoded: Decoded) {

@@ -84,7 +84,6 @@ pub struct PeerTransport {
     /// The workers whose address has changed since the last poll.
     moved: Vec<String>,
     is_finding_holders: bool,
-    pub awaits_the_record: bool,
     /// The samples whose refill is over, whatever it has brought, until the fetcher takes them back.
     pub returned: Vec<SampleId>,
     /// The messages of blocks that peers have sent since this was last reset.
@@ -308,7 +307,7 @@ impl PeerTransport {
         exchange.end_visits(now, &self.pacer, cache, out);
         exchange.line_up_holders(now, &self.given_up_at, cache, &mut self.returned);
         exchange.lacks_room = false;
-        if cache.pipeline.has_written(exchange.begun_at) && !self.awaits_the_record {
+        if cache.pipeline.has_written(exchange.begun_at) {
             exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
         }
         exchange.begin_visits(now, fetching_bytes, &self.addresses, cache, out);

@@ -70,8 +70,16 @@ impl Opened {
 
     /// Blocks. Writes the samples that can land. Once all have, nothing holds on to the message.
     pub fn land(&mut self, landing: &Landing, disk: &dyn Disk) {
-        if let Ok(Content::Samples(_, blocks)) = &mut self.content {
-            DecodedBlock::land_all(blocks, landing, disk);
+        let Ok(Content::Samples(_, blocks)) = &mut self.content else { return };
+        let pieces = blocks.iter().flat_map(|block| &block.pieces);
+        let whole =
+            pieces.filter_map(|piece| if let Piece::Whole(sample) = piece { Some(sample) } else { None });
+        let landed = landing.write(disk, &Vec::from_iter(whole));
+        let pieces = blocks.iter_mut().flat_map(|block| &mut block.pieces);
+        for (piece, landed) in pieces.filter(|piece| matches!(piece, Piece::Whole(_))).zip(landed) {
+            if let Some(landed) = landed {
+                *piece = Piece::Landed(landed);
+            }
         }
     }
 }
