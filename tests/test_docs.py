@@ -48,8 +48,8 @@ def test_the_quickstart_trains_as_pasted(tmp_path):
     )
 
 
-def test_the_readmes_forecast_names_a_transport(tmp_path):
-    [forecast] = code_blocks(ROOT / "README.md", "sh", "When it helps")
+def test_the_guides_forecast_names_a_transport(tmp_path):
+    [forecast] = code_blocks(ROOT / "docs/planning.md", "sh", "Planning a job")
     assert "use --transport peers" in paste(forecast, tmp_path)
 
 
@@ -74,6 +74,10 @@ def test_the_guides_commands_name_the_flags_that_they_need_and_only_those_that_e
         assert not unknown, f"reshuffle {verb}"
         required = set(re.findall(r"--[\w-]+", re.search("^Usage: .*", usage(verb), re.MULTILINE)[0]))
         assert "..." in words or required <= set(words), f"reshuffle {verb} {' '.join(words)}"
+
+
+def test_no_page_has_the_markers_of_a_merge():
+    assert not [page for page in PAGES if re.search("^(<{7}|>{7}) ", page.read_text(), re.MULTILINE)]
 
 
 def test_every_link_leads_somewhere():

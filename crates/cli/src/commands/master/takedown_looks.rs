@@ -6,17 +6,16 @@ use std::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, Sender},
     },
-    thread,
     time::{Duration, Instant},
 };
 
 use reshuffle_corpus::{CorpusError, Manifest};
-use reshuffle_master::{Look, LookFailure, LookStage, Master};
+use reshuffle_master::{Departure, Look, LookFailure, LookStage, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, SampleSet, TakenDrops};
 use reshuffle_program::{
     pinning::{Lookout, ManifestPlace},
-    takedowns::Takedowns,
+    takedowns::{NONE_VARIABLE, Takedowns, are_said_to_be_none, is_listed_among_takedowns},
 };
 
 /// Only a full reading notices files that have gone, or a gap among them.
@@ -44,7 +43,7 @@ impl TakedownLooks {
             let (looks, to_do) = mpsc::channel::<Look>();
             let (shared, report, wake, span) =
                 (shared.clone(), report.clone(), wake.clone(), tracing::Span::current());
-            thread::spawn(move || {
+            reshuffle_threads::spawn(move || {
                 let (_span, mut lookout) = (span.enter(), Lookout::default());
                 for mut look in to_do {
                     let place = ManifestPlace::recorded_as(&look.place);
@@ -53,7 +52,8 @@ impl TakedownLooks {
                         _ = report.send((look.clone(), outcome));
                         wake();
                     };
-                    tell(Report::End(shared.look(&look, &mut lookout, &|stage| tell(Report::Stage(stage)))));
+                    let outcome = shared.look(&look, &mut lookout, &|stage| tell(Report::Stage(stage)));
+                    tell(Report::End(outcome.or_else(|failure| excuse_a_former_place(&look, failure))));
                 }
             });
             looks
@@ -80,7 +80,7 @@ impl TakedownLooks {
 #[derive(Default)]
 struct Shared {
     own_manifest: String,
-    /// It is held throughout a reading.
+    /// The lock is held throughout a reading.
     files: Mutex<Option<(String, Takedowns)>>,
     last: Mutex<Option<Reading>>,
 }
@@ -92,7 +92,20 @@ struct Reading {
     version: u64,
     next_files: Vec<ManifestPlace>,
     next_witnesses: Vec<ManifestPlace>,
+    next_number_to_list: Option<usize>,
     outcome: Outcome,
+}
+
+impl Reading {
+    /// Whether the denial of the next file means, as it did at this reading, that there is none.
+    fn explains_a_denial(&self, manifest: &ManifestPlace, lookout: &mut Lookout) -> bool {
+        if let Some(next) = self.next_number_to_list {
+            return matches!(is_listed_among_takedowns(manifest, next), Ok(Some(false)));
+        }
+        // S3 denies a missing object to keys that may not list. It then denies the witness too, and serves the manifest.
+        lookout.finds_any(&self.next_witnesses).is_err_and(|it| it.is_denied())
+            && lookout.finds_any(slice::from_ref(manifest)).is_ok_and(|is_there| is_there)
+    }
 }
 
 impl Shared {
@@ -114,13 +127,9 @@ impl Shared {
             {
                 return Ok(drops.clone());
             }
-            // S3 denies a missing object to keys that may not list. It then denies the witness too, and serves the manifest.
             // The full proof takes many requests, which are left to the routine looks.
             (Err(error), Some(last))
-                if error.is_denied()
-                    && !look.is_thorough
-                    && lookout.finds_any(&last.next_witnesses).is_err_and(|it| it.is_denied())
-                    && lookout.finds_any(slice::from_ref(&place)).is_ok_and(|is_there| is_there) =>
+                if error.is_denied() && !look.is_thorough && last.explains_a_denial(&place, lookout) =>
             {
                 return last.outcome.clone();
             }
@@ -161,6 +170,7 @@ impl Shared {
             version: takedowns.version(),
             next_files: takedowns.next_files(),
             next_witnesses: takedowns.next_witnesses(),
+            next_number_to_list: takedowns.next_number_to_list(),
             outcome: outcome.clone(),
         });
         outcome
@@ -185,6 +195,22 @@ impl Shared {
         };
         takedowns.drops(&own.or_else(|| place.find_beside(corpus)).ok_or_else(missing)?)
     }
+}
+
+/// A job may leave a place that does not answer if the user says so. A manifest that is now elsewhere and no longer
+/// there has been moved, and the user has been told to bring its files along.
+fn excuse_a_former_place(look: &Look, failure: LookFailure) -> Outcome {
+    let (Some(departure), LookFailure::Unreachable(cause)) = (look.departure, &failure) else {
+        return Err(failure);
+    };
+    let is_gone = || matches!(ManifestPlace::recorded_as(&look.place), Some(it @ ManifestPlace::Path(_)) if it.is_shown_absent());
+    if are_said_to_be_none() || departure == Departure::ToAnotherPlace && is_gone() {
+        return Ok(TakenDrops::default());
+    }
+    Err(LookFailure::Unreachable(format!(
+        "{cause}. If that place is gone for good, and had no takedown that this launch lacks, launch once with \
+         {NONE_VARIABLE}=1"
+    )))
 }
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
