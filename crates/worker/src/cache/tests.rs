@@ -385,6 +385,32 @@ fn side_information_that_spoils_a_decode_is_checked() {
 }
 
 #[test]
+fn the_side_information_of_a_batch_is_read_ahead_together() {
+    let mut rig = Rig::new(disk_with(0..3, 100), 6, 100);
+    rig.follow(step_with_side_information(3), u64::MAX, &[]);
+    rig.settle();
+    let places = [0, 2].map(|sample| rig.cache.store().extents_of(sample).unwrap()[0]);
+    rig.accept(&[0, 3], 0);
+    rig.accept(&[2, 5], 0);
+    rig.settle();
+    assert_eq!((rig.disk.last_read_ahead(), rig.held()), (places.to_vec(), vec![1, 3, 5]));
+}
+
+#[test]
+fn between_peers_a_roomy_file_does_not_follow_small_changes_of_the_budget() {
+    let lengths = |budgets: [u64; 5]| {
+        let mut rig = Rig::new(MemoryDisk::new(), 100, 100);
+        budgets.map(|budget| {
+            rig.follow(Share::of_slice(Stream::Exchange, (0..16).map(SampleId)), budget, &[]);
+            rig.settle();
+            rig.disk.file_len(File::Data)
+        })
+    };
+    assert_eq!(lengths([4800, 4900, 4790, 4700, 5000]), [4800, 4800, 4690, 4690, 5000]);
+    assert_eq!(lengths([3200, 3300, 3190, 3100, 3400]), [3200, 3300, 3190, 3100, 3400]);
+}
+
+#[test]
 fn blocks_that_are_being_written_or_repaired_count_towards_the_backlog() {
     let mut rig = Rig::wanting(slice_of(20), 20, MIB);
     rig.demands.unrepaired_bytes = 60 << 20;
