@@ -143,7 +143,7 @@ def main() -> None:
     parser.add_argument("--spare", type=float, default=2)
     parser.add_argument("--cache", type=float, default=0.25, help="in slices; 0 sets no limit")
     parser.add_argument("--untimed-epochs", type=int, default=3)
-    parser.add_argument("--epochs", type=int, default=1)
+    parser.add_argument("--epochs", type=int, default=1, help="timed; give several if one lasts under 5 s")
     parser.add_argument("--lone-trainers", type=int, default=3, help="how many read alone, in turn")
     parser.add_argument("flags", nargs="*", help="for `reshuffle up`, after `--`")
     options = parser.parse_args()

@@ -315,7 +315,7 @@ impl Disk for FolderDisk {
         if self.is_on_tmpfs {
             return;
         }
-        // A worker that serves or decodes says what it will read, and the kernel's guesses would push that out of the cache.
+        // A worker that serves says what it will read, and the kernel's guesses would push that out of the cache.
         hints::read_no_further(self.handle(file));
         let mut stretches = Vec::from_iter(stretches);
         stretches.sort_unstable();

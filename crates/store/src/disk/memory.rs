@@ -37,7 +37,6 @@ struct State {
     fuse: Option<u64>,
     dice: Dice,
     has_cut_off_data: bool,
-    last_read_ahead: Vec<(u64, u64)>,
 }
 
 #[derive(Debug, Default)]
@@ -201,11 +200,6 @@ impl MemoryDisk {
         self.state().reads_fail = fail;
     }
 
-    /// The stretches of the last call of [`Disk::read_ahead`].
-    pub fn last_read_ahead(&self) -> Vec<(u64, u64)> {
-        self.state().last_read_ahead.clone()
-    }
-
     /// The whole file as a reader sees it, whatever faults the disk has.
     pub fn visible(&self, file: File) -> Vec<u8> {
         self.state().files[file as usize].visible.clone()
@@ -268,10 +262,6 @@ impl MemoryDisk {
 impl Disk for MemoryDisk {
     fn len(&self, file: File) -> io::Result<u64> {
         Ok(self.file_len(file))
-    }
-
-    fn read_ahead(&self, _: File, stretches: &mut dyn Iterator<Item = (u64, u64)>) {
-        self.state().last_read_ahead = stretches.collect();
     }
 
     fn read_at(&self, file: File, offset: u64, into: &mut [u8]) -> io::Result<()> {

@@ -2,7 +2,7 @@
 //! sample may be removed meanwhile and its room reused. The store then ignores a check or a listing of it, and
 //! what was decoded with it fails its own hash.
 
-use std::{borrow::Cow, io, ops::Range};
+use std::{borrow::Cow, io};
 
 use reshuffle_plan::{RecordId, RecordKey, RecordLabel, SampleId};
 use rustc_hash::FxHashMap;
@@ -35,12 +35,6 @@ impl ReadTask {
 
     pub fn run(&self, disk: &dyn Disk, offset: u64, into: &mut [u8]) -> io::Result<()> {
         data::read(disk, &self.extents, offset, into)
-    }
-
-    /// The (offset, length) stretches of the data file that have this part of the sample.
-    pub fn stretches(&self, part: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
-        let pieces = data::pieces(&self.extents, part.start, (part.end - part.start) as usize);
-        pieces.map(|(at, range)| (at, range.len() as u64))
     }
 
     /// Whether the sample is worth a request of its own to the device.

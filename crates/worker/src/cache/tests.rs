@@ -385,18 +385,6 @@ fn side_information_that_spoils_a_decode_is_checked() {
 }
 
 #[test]
-fn the_side_information_of_a_batch_is_read_ahead_together() {
-    let mut rig = Rig::new(disk_with(0..3, 100), 6, 100);
-    rig.follow(step_with_side_information(3), u64::MAX, &[]);
-    rig.settle();
-    let places = [0, 2].map(|sample| rig.cache.store().extents_of(sample).unwrap()[0]);
-    rig.accept(&[0, 3], 0);
-    rig.accept(&[2, 5], 0);
-    rig.settle();
-    assert_eq!((rig.disk.last_read_ahead(), rig.held()), (places.to_vec(), vec![1, 3, 5]));
-}
-
-#[test]
 fn between_peers_a_roomy_file_does_not_follow_small_changes_of_the_budget() {
     let lengths = |budgets: [u64; 5]| {
         let mut rig = Rig::new(MemoryDisk::new(), 100, 100);

@@ -59,20 +59,10 @@ impl BraidToDecode {
         }
     }
 
-    /// The side information that this braid has a use for, and the block's span of each record.
-    pub(super) fn side_spans(&self) -> impl Iterator<Item = (&ReadTask, Range<u64>)> {
-        let (header, cast) = (&self.block.header, self.cast());
-        let listed = self.side_information.iter();
-        listed.filter_map(move |(record, read)| Some((read, header.span_of_xor(cast.mask_of(*record)?))))
-    }
-
-    fn cast(&self) -> Cast {
-        Cast(std::array::from_fn(|at| self.block.header.labels.get(at).map(|label| label.sample)))
-    }
-
     /// The mask of each term, and a recipe for each want that follows from them.
     fn recipes(&mut self) -> (SmallVec<[Mask; 8]>, SmallVec<[Recipe; 3]>) {
-        let (header, cast) = (&self.block.header, self.cast());
+        let header = &self.block.header;
+        let cast = Cast(std::array::from_fn(|at| header.labels.get(at).map(|label| label.sample)));
         let mut terms = SmallVec::from_slice(&header.packets);
         self.side_information
             .retain(|(record, _)| cast.mask_of(*record).map(|mask| terms.push(mask)).is_some());

@@ -4,7 +4,7 @@ use std::{io, mem, ops::Range};
 
 use bytes::Bytes;
 use reshuffle_plan::{Mask, RecordId, RecordLabel, bits};
-use reshuffle_store::{Disk, File, Hashed, Landed, PartHash, Verified, tasks::ReadTask};
+use reshuffle_store::{Disk, Hashed, Landed, PartHash, Verified, tasks::ReadTask};
 use reshuffle_wire::{
     block::{Block, Header, SCRATCH_BYTES},
     pool::{Buffer, Pool},
@@ -169,7 +169,6 @@ impl ArrivedBlock {
 
 impl DecodeTask {
     pub fn run(self, disk: &dyn Disk) -> Decoded {
-        self.read_ahead(disk);
         let longest = self.blocks.iter().map(BlockToDecode::coded_bytes).max().unwrap_or(0);
         let mut scratch = self.buffers.take(longest.min(SCRATCH_BYTES));
         let (mut blocks, mut yields, mut to_hash) =
@@ -188,22 +187,6 @@ impl DecodeTask {
         }
         drop(self.buffers.share(scratch));
         Decoded { batch: self.batch, blocks }
-    }
-
-    /// Sets the disk to work on all of the batch's side information, whose reads would otherwise wait one by one. See
-    /// `journal/coded-workers-on-cold-disks.md`.
-    fn read_ahead(&self, disk: &dyn Disk) {
-        let mut stretches = Vec::new();
-        let mut add = |(read, span): (&ReadTask, Range<u64>)| stretches.extend(read.stretches(span));
-        for block in self.blocks.iter().filter(|_| !disk.is_memory()) {
-            match block {
-                BlockToDecode::Group(group) => group.side_spans().for_each(&mut add),
-                BlockToDecode::Braid(braid) => braid.side_spans().for_each(&mut add),
-            }
-        }
-        if !stretches.is_empty() {
-            disk.read_ahead(File::Data, &mut stretches.into_iter());
-        }
     }
 }
 
@@ -231,12 +214,6 @@ impl BlockToDecode {
 }
 
 impl GroupToDecode {
-    /// The side information that decoding may read, and the block's span of each sample.
-    fn side_spans(&self) -> impl Iterator<Item = (&ReadTask, Range<u64>)> {
-        let held = self.side_information.iter().enumerate().filter(|_| self.wants != 0);
-        held.filter_map(|(sample, read)| Some((read.as_ref()?, self.block.header.span(sample))))
-    }
-
     fn decode(self, disk: &dyn Disk, scratch: &mut Vec<u8>, to_hash: &mut Vec<Bytes>) -> Yield {
         let memory_bytes = self.block.memory_bytes();
         let Self { block: ArrivedBlock { header, mut bytes, payload_start }, wants, side_information } = self;
