@@ -8,9 +8,11 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [The baseline, and where we stand against it](the-baseline.md): the first whole job, and every aim measured against it
 - [Whole jobs, measured again for 0.3.0](whole-jobs-measured-again.md): what the rebuilt nodes changed
 - [On real machines: throughput, and faults under load](on-real-machines.md): throughput and faults on 41 machines
+- [At the reference job's rate](at-the-full-rate.md): 30 workers at 330 MB/s each, and the pauses and the dealing that left the link idle
 - [Where the time goes](where-the-time-goes.md): 240 machines against their hardware's limit, and the tails that this showed
 - [Two billion samples on 1,000 workers](two-billion-samples.md): a whole job, checked by checksums
 - [One real worker at full size](one-real-worker.md): one worker with a slice of 8 GB, and whole jobs by commit
+- [Figures from before 0.5.0](figures-from-before-0-5-0.md): what the page of benchmarks held before it was cut to one release
 - [A fair comparison](a-fair-comparison.md): how the other loaders were set up
 - [What each mechanism buys](what-each-mechanism-buys.md): which optimisations were measured, and which removed
 - [A month in minutes](a-month-in-minutes.md): what grows over 20,000 epochs
@@ -45,6 +47,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Lost frames: parity against resending](parity-against-resending.md): making lost frames good
 - [Multicast: the groups, the datagram, and the transport](multicast.md): the design
 - [One multicast sender at the roofline](one-multicast-sender.md): lanes, windows sized in time, and parity by FFT
+- [The multicast sender against a bare loop with listeners](a-bare-loop-with-listeners.md): the yardstick, planning ahead, and what bounds short samples
 - [Reading, hashing and sending in one pass](one-pass.md): what that gains, and why 100 Gbit/s is still missed
 - [Multicast, read by a second person and measured](multicast-reviewed.md): its review and its figures
 - [Workers that pass samples on](peers.md): copying from a sample's last owner
@@ -179,8 +182,10 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Large ranges, many at once](large-ranges.md)
 - [Mirrors that give way](mirrors-that-give-way.md)
 - [Automatic senders](automatic-senders.md)
+- [More automatic senders, and a stall that was none](more-automatic-senders.md)
 - [The cold start, against WebDataset](the-cold-start.md)
 - [The store in a job's whole life](the-store-in-a-whole-life.md)
+- [Scattered reads of a store](scattered-reads-of-a-store.md)
 - [Stripes of one large file](stripes-of-one-large-file.md)
 
 ## Python and the frameworks

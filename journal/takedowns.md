@@ -81,9 +81,12 @@ Now any master whose `--manifest` is not the record's looks at the record's firs
 | has a takedown that the new one lacks | Refused. To take it into the record instead would leave it unknown to new machines |
 | does not answer, or denies the keys | `run` and `up` refuse, and a master by hand waits, unless `RESHUFFLE_NO_TAKEDOWNS=1` |
 | is a path with no manifest, and the line has none | The same. It may be a mount point |
-| is a path with no manifest, and the line has another | It goes on. That is how every move looks, and the manual says to bring the files along. An unmounted share together with a bare copy passes for one |
+| is a path with no manifest, and the line has another | It goes on. That is how every move looks |
 
-A master by hand whose workers have run throughout does not look there, so a failover needs no store.
+So an unmounted share, together with a copy that lacks a takedown, still gives a wrong answer. The job's notes at the new place are no proof of a move: a copy of the whole folder from before the takedown has those too, and a job without readers has none.
+`47101e91` refused it, and so made every move take the variable once. That was taken back. 0.4.0's manual allows a move with no step, the stored jobs of 0.4.0 no longer opened from another folder, and masters that see the manifest under different paths needed the variable for good. All of those users would have paid, most with no takedown at all, for one who gives a copy without its files against the manual. It is a known issue.
+
+A master by hand that takes over running workers leads at once, and looks at the former place before its first release. If that does not answer it goes on, as a running job does in any outage.
 
 ## The look before a release
 

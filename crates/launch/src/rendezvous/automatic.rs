@@ -22,10 +22,12 @@ const STANDS_STILL_FOR: Duration = Duration::from_secs(60);
 const PACE_SHOWS_AFTER: Duration = Duration::from_secs(10);
 /// A sender is never dropped for being fewer times slower than the first. Equal machines differ too.
 const LEAST_SLOWNESS: usize = 4;
+/// One that is so many times slower is dropped however small its share, since all others would wait for it.
+const MOST_SLOWNESS: usize = 16;
 
-/// Whether a sender needs longer for one share in so many than the `first` would for all of them.
+/// Whether a sender needs longer for one share in so many than the `first` would for all of them, within those limits.
 fn is_too_slow(pace: StorePace, first: StorePace, shares: usize) -> bool {
-    let slowness = shares.max(LEAST_SLOWNESS) as f64;
+    let slowness = shares.clamp(LEAST_SLOWNESS, MOST_SLOWNESS) as f64;
     pace.is_reading
         && pace.busy >= PACE_SHOWS_AFTER
         && slowness * pace.bytes as f64 * first.busy.as_secs_f64()
@@ -43,10 +45,16 @@ fn has_indexed(machine: &Arrival) -> bool {
 }
 
 /// Leaves a job that resumes the senders that it had, among the `able` machines. A newcomer between two of those takes a
-/// number and is then withdrawn, so that their shares stay as they were.
-pub fn add_none_on_a_resume(machines: &[&Arrival], able: &mut Vec<usize>) {
+/// number and is then withdrawn, so that their shares stay as they were. But none takes a number that a former sender
+/// needs, since there are only the `most`.
+pub fn add_none_on_a_resume(machines: &[&Arrival], able: &mut Vec<usize>, most: usize) {
     if machines.iter().any(|it| resumes(it)) {
         able.truncate(able.iter().rposition(|&at| has_indexed(machines[at])).map_or(0, |last| last + 1));
+        let had_a_share = |at: usize| machines[at].last.as_ref().is_some_and(|it| it.share.is_some());
+        let mut kept = able.clone();
+        kept.sort_by_key(|&at| (!has_indexed(machines[at]), !had_a_share(at)));
+        kept.truncate(most);
+        able.retain(|at| kept.contains(at));
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use reshuffle_corpus::{CorpusError, Manifest};
-use reshuffle_master::{Departure, Look, LookFailure, LookStage, Master};
+use reshuffle_master::{Look, LookFailure, LookStage, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, SampleSet, TakenDrops};
 use reshuffle_program::{
@@ -197,14 +197,14 @@ impl Shared {
     }
 }
 
-/// A job may leave a place that does not answer if the user says so. A manifest that is now elsewhere and no longer
-/// there has been moved, and the user has been told to bring its files along.
+/// A job may leave a place that does not answer if the user says so. A manifest that is now elsewhere and no longer at
+/// its path has been moved, and the manual says to bring its files along.
 fn excuse_a_former_place(look: &Look, failure: LookFailure) -> Outcome {
-    let (Some(departure), LookFailure::Unreachable(cause)) = (look.departure, &failure) else {
-        return Err(failure);
-    };
-    let is_gone = || matches!(ManifestPlace::recorded_as(&look.place), Some(it @ ManifestPlace::Path(_)) if it.is_shown_absent());
-    if are_said_to_be_none() || departure == Departure::ToAnotherPlace && is_gone() {
+    let (true, LookFailure::Unreachable(cause)) = (look.is_former, &failure) else { return Err(failure) };
+    let is_gone = |place: ManifestPlace| matches!(place, ManifestPlace::Path(_)) && place.is_shown_absent();
+    if are_said_to_be_none()
+        || look.has_own_place && ManifestPlace::recorded_as(&look.place).is_some_and(is_gone)
+    {
         return Ok(TakenDrops::default());
     }
     Err(LookFailure::Unreachable(format!(
