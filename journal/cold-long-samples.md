@@ -61,7 +61,7 @@ The CPU is halved. The rate is at the disk's, whose slow runs are not explained.
 | 1 MB, 8, 200 MB | 1,355, 1,282, 1,026 | 1,141, 1,054, 1,149 | **0.89** | | 681, 817, 961 | 1,392, 1,411, 1,317 | 1.70 | 1.5 | 1.78 to 2.01 |
 | 110 KB, 8, 200 MB | 717, 740, 767 | 865, 940, 805 | 1.17 | | 510, 448, 465 | 1,024, 1,217, 968 | 2.2 | 1.5 | 2.20 to 2.06 |
 
-- **The third row is behind.** In 0.4.0's two fast runs the timed epoch held 0.46 and 0.40 bytes written for each byte trained, against our 0.59 to 0.75. So part of its copying fell outside that epoch, and why was not traced.
+- **The third row is behind.** In 0.4.0's two fast runs the timed epoch held 0.46 and 0.40 bytes written for each byte trained, against our 0.59 to 0.75. So part of its copying fell outside that epoch, as [a later entry](three-steps-back.md#the-cold-epoch) explains.
   Its third run held 0.67, and was slower than all of ours. Both kept the device at about 3 GB/s.
 - **A lone trainer misses its aim on a slice of 24 samples,** and is slower there than with the old hints, which had 1.3. A quarter of that slice is read before hints start, and they then reach only 2 to 4 MB ahead.
 - **What stands in the way is the device.** Trainers read 1.00 to 1.02 bytes for each byte, and workers 0.9 to 1.2. Fewer would need serving and training to share one read.

@@ -91,7 +91,7 @@ The slice itself was late because with readers an owner takes 0.8 µs to work ou
 | the worker's memory at 4 KB, MB | 219, 204, 210 | **218, 216, 241** | | 190 | no worse |
 | the largest of the 16 workers, MB | 221, 211, 211 | **223, 224, 221** | | | no worse |
 
-Bold figures miss their aims. 0.4.0's cold epoch at 4 KB was 111 MB/s in the earlier series, which would make that ratio 3.4. The restart and the memory were not traced.
+Bold figures miss their aims. 0.4.0's cold epoch at 4 KB was 111 MB/s in the earlier series, which would make that ratio 3.4. The restart and the memory were [traced later](three-steps-back.md).
 With 800,000 samples of 200 B in each of three workers, the largest took 352 MB against 0.4.0's 398, in one run on a busy machine.
 
 ## What stands in the way

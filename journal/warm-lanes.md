@@ -100,4 +100,4 @@ These ran at `e7ec0ff2` and with 0.4.0 in turn, with `--seconds 2`. Ratios are t
 - **100 Gbit/s is beyond this machine.** The bare loop takes 1.9 CPU seconds a GB, so it would need 24 of these virtual cores. It stops at eight threads, and reached 34 Gbit/s.
 - **On 14 cores** the worker keeps 5.6 busy. Twice the lanes gained 2%, within the noise, on ten cores, where its two peers share the machine's memory. On a machine of its own the four connections each way, and then the data file's lock, should bind. That was not shown.
 - **The coded worker has no lanes yet.** Its CPU fell by 28% and its rate did not move, with 4.3 of 16 cores busy, so its threads' work is not the limit. The write is 15% of its CPU on a Zen 5, and lanes would share the file's lock as the write task does.
-  Room is also lent only between writes and only if it is free, while a coded disk frees its room as it decodes. So we did not build them. Whether the one writer or the feeders bound that row was not isolated. Its memory is 6 MB above 0.4.0's, which was not traced.
+  Room is also lent only between writes and only if it is free, while a coded disk frees its room as it decodes. So we did not build them then, and [later they lost](coded-workers-on-cold-disks.md). Whether the one writer or the feeders bound that row was not isolated. Its memory is 6 MB above 0.4.0's, which was not traced.
