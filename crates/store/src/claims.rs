@@ -136,7 +136,7 @@ impl Claims {
 }
 
 /// How many records the index has from the first of these on, if the later ones are nearly as long. An estimate that falls
-/// short has the store's table made anew, which is a third of the time that opening takes.
+/// short has the store's table made anew in mid-scan.
 fn expected_records(found: &[(u64, Held)], index_bytes: u64) -> usize {
     let (count, bytes) = (found.len() as u64, found.iter().map(|(_, held)| held.slot.len()).sum::<u64>());
     let rest_bytes = index_bytes - found.last().map_or(index_bytes, |(_, held)| held.slot.end());
