@@ -20,7 +20,7 @@ const LEAST_LANDED_BYTES: u64 = 32 << 10;
 type Outcome = (usize, Done);
 
 /// Each task gets a thread at once, so a slow one delays no other. Threads are started only as they are needed,
-/// since a benchmark runs a thousand workers on one machine. There are at most [`Task::MOST_AT_ONCE`].
+/// since a benchmark runs a thousand workers on one machine. There are at most [`Task::MOST_AT_ONCE`] and one.
 pub struct DiskThreads {
     disk: LaneDisk,
     waker: Arc<Waker>,
@@ -30,6 +30,9 @@ pub struct DiskThreads {
     threads: Vec<(Sender<Task>, usize)>,
     /// The one that has finished last gets the next task, since its buffers are the warmest.
     idle: Vec<usize>,
+    /// The thread that is kept for tasks with long tables, and is never among the idle ones. The allocator keeps what
+    /// a thread has freed for that thread, so each that ran such a task would go on holding as much.
+    planner: Option<usize>,
     under_way: usize,
     outcomes: (Sender<Outcome>, Receiver<Outcome>),
 }
@@ -46,9 +49,19 @@ impl DiskThreads {
             width,
             threads: Vec::new(),
             idle: Vec::new(),
+            planner: None,
             under_way: 0,
             outcomes: unbounded(),
         }
+    }
+
+    fn thread_for(&mut self, task: &Task) -> usize {
+        let planner = self.planner.filter(|&it| task.makes_long_tables() && self.threads[it].1 == 0);
+        let number = planner.or_else(|| self.idle.pop()).unwrap_or_else(|| self.start_thread());
+        if task.makes_long_tables() {
+            self.planner.get_or_insert(number);
+        }
+        number
     }
 
     /// Returns its number, or that of the least busy thread if the system refuses another.
@@ -83,7 +96,7 @@ impl DiskPool for DiskThreads {
     fn submit(&mut self, task: Task) {
         self.under_way += 1;
         assert!(self.under_way <= Task::MOST_AT_ONCE, "the worker has too many tasks under way");
-        let number = self.idle.pop().unwrap_or_else(|| self.start_thread());
+        let number = self.thread_for(&task);
         let (inbox, tasks) = &mut self.threads[number];
         *tasks += 1;
         inbox.send(task).expect("a thread ends only after the pool");
@@ -101,7 +114,8 @@ impl DiskPool for DiskThreads {
         let (number, done) = self.outcomes.1.try_recv().ok()?;
         self.under_way -= 1;
         self.threads[number].1 -= 1;
-        self.idle.extend((self.threads[number].1 == 0).then_some(number));
+        let is_idle = self.threads[number].1 == 0 && self.planner != Some(number);
+        self.idle.extend(is_idle.then_some(number));
         Some(done)
     }
 }
