@@ -309,6 +309,8 @@ The later epochs put 21.0, 0.17 and 0.12 GB on the link. Two shorter jobs follow
 - **`ring` under a cap of 12.5 Gbit/s,** with 240 relays and slices of 0.4 GB. Epoch 0 took 103.6 s where its bytes need 61.4, and my time limit then ended the run. All but a little was sent after 68 s.
   The relay on the slowest machine passed the rest on at 5 MB/s. I guess that the master had cut its share of the cap while it still held bursts, but did not check.
 
+[Later runs](at-the-full-rate.md) checked that guess, traced the two seeds, and repeated the job with slow ports and disks.
+
 ## What stands in the way
 
 - **The slowest machine's own slice.** Later epochs take 3.1 times the mean machine's limit, and 90% of the machines are done at 2.1 times. The last 28 s belong to one to three machines whose hosts withhold half of their time.
