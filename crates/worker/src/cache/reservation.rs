@@ -1,7 +1,8 @@
 //! The length of the data file, which is the one limit on what a worker holds.
 //!
-//! The whole budget is reserved as soon as there is a plan, so writing a sample never needs room. On a file system
-//! that is nearly full, two more rules let workers share it:
+//! The whole budget is reserved as soon as there is a plan, so writing a sample never needs room. Only a file between
+//! peers that has room to spare may stay an eighth of a slice short of it. On a file system that is nearly full,
+//! two more rules let workers share it:
 //!
 //! - Its last megabyte may be taken for a slice, but not for side information.
 //! - A worker that finds that megabyte gone shrinks its file by a step, as far down as its slice needs, since
@@ -17,6 +18,7 @@
 use std::{io, time::Duration};
 
 use reshuffle_node::{Time, machine::ms};
+use reshuffle_plan::Stream;
 use reshuffle_store::{
     FileSystem, IndexGrowth, Repack,
     tasks::{GrowTask, Grown, ShrinkTask, Shrunk},
@@ -38,6 +40,8 @@ const LAST_ROOM_BYTES: u64 = 1 << 20;
 const STEP_DIVISOR: u64 = 16;
 /// A repack gets so many times the least room that it needs. More would spare it syncs, and cost fetches.
 const REPACK_ROOMS: u64 = 4;
+/// A file with room to spare shrinks by this part of a slice more than it must, and grows only by twice that or more.
+const SLACK_DIVISOR: u64 = 16;
 
 pub struct Reservation {
     phase: Phase,
@@ -49,6 +53,9 @@ pub struct Reservation {
     overdraft_bytes: u64,
     /// The part of the file that side information leaves free. It is set once a plan.
     headroom_bytes: u64,
+    /// Whether the last of the budget would only hold older copies for peers. With uneven sizes the budget rises and falls a
+    /// little from epoch to epoch. A file that followed it would have to move samples just as trainers wait for their slice.
+    has_room_to_spare: bool,
     /// What the last room check asked for, as (needed, wanted). Asking for no more before the next would be futile.
     asked_for: (u64, u64),
     /// A write or a sync has found the disk full since the last room check. A quota shows in no other way.
@@ -98,6 +105,7 @@ impl Reservation {
             for_index_bytes: 0,
             overdraft_bytes: 0,
             headroom_bytes: 0,
+            has_room_to_spare: false,
             asked_for: (0, 0),
             was_refused: false,
             index_growth: IndexGrowth::Allowed,
@@ -111,7 +119,8 @@ impl Reservation {
     }
 
     /// No repack can come before trainers get a slice that they `read_as_it_comes`.
-    pub(super) fn begin_plan(&mut self, policy: &mut Policy, read_as_it_comes: bool) {
+    pub(super) fn begin_plan(&mut self, policy: &mut Policy, read_as_it_comes: bool, stream: Stream) {
+        self.has_room_to_spare = stream == Stream::Exchange && !read_as_it_comes && policy.is_roomy();
         (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
         self.headroom_bytes = headroom_bytes(&policy.store);
         self.repacking = if read_as_it_comes { Repacking::Over } else { Repacking::NotYet };
@@ -317,9 +326,20 @@ impl Reservation {
 
     /// Two lengths of the file: what the slices need, and what it should be, which is the budget or less.
     fn lengths(&self, policy: &Policy) -> (u64, u64) {
-        let most = policy.plan.budget_bytes().min(policy.plan.most_useful_bytes());
+        let most = self.longest_bytes(policy);
         let needed = self.needed_bytes(policy).min(most);
         (needed, self.side_information_limit(policy).clamp(needed, most))
+    }
+
+    /// The budget, or a little less where [the file need not follow that](Self::has_room_to_spare).
+    fn longest_bytes(&self, Policy { plan, store, .. }: &Policy) -> u64 {
+        let (budget, useful, file) = (plan.budget_bytes(), plan.most_useful_bytes(), store.capacity_bytes());
+        let slack = if self.has_room_to_spare { plan.slice_bytes() / SLACK_DIVISOR } else { 0 };
+        match budget.checked_sub(file) {
+            None => useful.min(budget.saturating_sub(slack)),
+            Some(growth) if growth < 2 * slack && budget < useful => file,
+            Some(_) => useful.min(budget),
+        }
     }
 
     /// How long side information may make the data file, if that is less than the budget.
