@@ -238,3 +238,63 @@ Both took one pass for epoch 0 and under 0.001 after it, and mixed as well as Di
 An earlier version ran both jobs beside other work. At 16 workers the ratios were within 0.01 of those above. At 64 workers, in two runs
 at loads of up to 357, the bytes were the same but the CPU was the limit: a later epoch took `ring` 3.01 and 2.34 s, `lookahead` 3.75 and
 2.73 s, and Streaming's global shuffle 19.2 and 13.5 s, while the samplers slowed by about 4% at most.
+
+## For 0.5.0: cold reads, a resume and a lost machine
+
+**The problem.** The comparison showed only what we are built for, the bytes of a later epoch. Users also meet the start, the disk and restarts, and there the others are strong.
+The index had no newer release of any of them: Streaming 0.13.0, LitData 0.2.78, WebDataset 1.0.2 and Ray 2.61.0. All runs were on an EPYC VM of 32 cores. [The harness](../benchmarks/compare/README.md) has the settings.
+
+### Read rates
+
+The aims were 2.5 times the best other loader from a warm cache, and from a cold one twice the best or 0.8 of the disk. Cells are the medians of three runs, in thousands of samples a second.
+The two sets ran on different hosts, and no change to the trainer's read was made between them. The first timed 0.4 s of each loader, and the second 0.6 s.
+
+| | `b672fee7`: no threads | four | the best other | ratio | `7deb139f`: no threads | four | and `collate_buffer` | the best other | ratio |
+|---|---|---|---|---|---|---|---|---|---|
+| warm, 100 B | 407 | 752 | 231 | 3.3 | 581 | 895 | 934 | 283, LitData's processes | 3.2 |
+| 4 KB | 127 | 229 | 164 | **1.4** | 204 | 260 | 241 | 159, LitData alone | **1.6** |
+| 110 KB | 20 | 76 | 20 | 3.8 | 20 | 83 | 75 | 23, LitData's threads | 3.6 |
+| 1 MB | 2.5 | 6.4 | 4.8 | **1.3** | 2.2 | 9.3 | 9.2 | 4.2, LitData alone | **2.2** |
+| cold, 100 B | 238 | 550 | 248 | 2.2 | 274 | 514 | 496 | 241, LitData's processes | 2.1 |
+| 4 KB | 114 | 234 | 121 | **1.9** | 105 | 202 | 164 | 130, LitData alone | **1.5** |
+| 110 KB | 13 | 19 | 10 | **1.9** | 13 | 18 | 24 | 13, WebDataset's processes | **1.3** |
+| 1 MB | 1.7 | 2.3 | 1.9 | **1.2** | 1.8 | 2.0 | 2.3 | 1.9, WebDataset's processes | **1.1** |
+
+**Five of the eight aims are missed, in both sets.** Cold, four threads reach 0.51 and 0.53 of the disk at 110 KB and 1 MB. An earlier set had shown 4.6 for warm 1 MB, and 0.78 of the disk cold; neither came back.
+LitData's warm 1 MB has two modes, near 2.0 and above 4, and that set had met only the slow one. We did not find what chooses between them. Windows this short are noisy, so trust a ratio to about a third.
+
+- LitData's documents recommend `backend="thread"`, which the harness lacked. It is its best setting only at warm 110 KB, and only with `batch_decode=0`.
+- Its default `batch_decode` is twenty times slower than `batch_decode=0` at 110 KB. Quoting that default would have flattered us.
+- The clock used to start at the first batch, while the other loader processes might still be starting. It now waits for one batch from each.
+- Streaming with no processes was always the slower of its two settings in the first set, and was left out of the second.
+
+### Restarts
+
+Seconds to the first batch, in three runs side by side on ten cores each, at `7deb139f`:
+
+| | the same four machines | three of them | MB received then, from the store and from peers |
+|---|---|---|---|
+| reshuffle | 3.65 / 3.94 / 4.12 | 4.36 / 4.42 / 4.22 | 685 / 645 / 626, of which the store's were 57 / 50 / 50 |
+| LitData | 3.74 / 3.78 / 3.19 | 4.86 / 5.08 / 5.18 | 381 |
+| Streaming | 6.22 / 6.52 / 6.81 | 11.46 / 10.19 / 9.88 | 761 |
+| WebDataset | 3.30 / 3.07 / 3.03 | 3.69 / 3.04 / 3.84 | 738 |
+
+Streaming and LitData both resumed exactly on fewer machines, so exactness is no advantage of ours. What differs is the store's bytes: they deal the rest of the epoch anew, while our survivors keep what they have.
+In all we receive more than LitData, since the next epoch's shuffle begins at once. WebDataset's documents suggest resampling for several machines, which has no epochs to count; we kept it to whole epochs.
+
+Three faults of the harness first looked like the rivals':
+
+- WebDataset took 50 s to its first batch after a machine was lost. A Linux bridge takes the lowest address among its ports, so removing a port had probably changed the store's. With a fixed address the wait was gone.
+- It seemed to repeat more samples than had been read. The trainer waited for its kill in `signal.pause()`, which any signal ends, and read on.
+- LitData refused rank 0's state on the other ranks, since each machine's cache had a path of its own. Real machines have the same path, and now these do too.
+
+**Ray Data was tried there, and left out.** A node of a cluster of several machines finds its own address by connecting a socket to a public DNS server, even when it is told the address.
+The benchmark's namespace has no route, so nothing was sent, but the only switch that stops the attempt also forbids a second machine.
+
+### The shuffle
+
+At `730a7e4e`, three runs with one seed ran at once, beside six other jobs, at a load of 64. The rows that the link bounds were within 4% of the earlier ones. The others were not:
+`peers` took 0.74 / 0.63 / 0.70 s, and the two defaults 0.33 to 0.57 s. So those three ran again by themselves, and took 0.07 / 0.08 / 0.08 s, 0.08 s (Streaming) and 0.05 s (LitData).
+With 2 GB, in turn, the last four epochs took `peers` 0.54 s in each run, the script 1.20 / 1.25 / 1.30 s, and Ray Data 1.73 / 1.72 / 1.71 s.
+
+Two figures could not be renewed. `bench-idle`'s row `steady` over relays outlasted the 330 s that it was given. `plan` for 2 billion samples under `ring`, once 258 s, did not end in 500 s on four busy cores.
