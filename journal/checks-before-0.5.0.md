@@ -50,3 +50,27 @@ All 58 cases pass with [the fixes of takedowns](takedowns.md). A bare copy still
 ## Not checked
 
 An optimised build; mixes with additions, or under plain DDP or the Trainer; takedowns under faults with the manifest in a store; survivors in the same processes; the loss of two masters' machines; and jobs of 64 workers or more.
+
+## The repeat, after the last changes
+
+Another tester who wrote none of the code repeated the checks, on debug builds and under a load of 20 to 160. `55542c8b` has the last changes to the multicast sender, the relay and the worker. **There was no loss or wrong answer, and one hang, which is fixed.**
+
+| | commit | how much | faults of the product |
+|---|---|---|---|
+| promise_check, seeds from 92001 | `0e3cf6c7` | 14 jobs, 287 faults, 908 releases, 2.7 million reads | none |
+| the same from 92101 | `7deb139f` | 12 jobs, 387 faults, 836 releases, 1.5 million reads | none |
+| the same from 92201 | `55542c8b` | 38 jobs, of which 5 were void; 947 faults, 2,425 releases, 5.3 million reads | none; one breach was the checker's |
+| the earlier tester's checker, and churn | the first and the last | at each, 5 jobs, and 3 faults and joinings | none |
+| the simulation | `55542c8b` | 150 seeds from 340,000,000 in each of 19 ranges | none |
+| relaunches after a takedown | `0e3cf6c7` | 58 cases | none |
+| 20 automatic senders, killed, paused and replaced; then relaunches with other ranks, on 20 and 18 machines | the first and the last | 4 jobs, and 2 | one slow recovery |
+| no new thread for 5 or 8 s, by `pids.max` | `0e3cf6c7` | 14 cases | the hang |
+
+Of those jobs of promise_check, 39 had their sizes set by a scratch copy: 16 KB or 1 MB under `multicast` with 5% or 1% of loss, the same under `relay` with a cap, and uneven samples under `peers`. Most wrote directly, and their rounds included power cuts.
+
+- **The hang.** A sender that first used rayon's pool during a shortage [called sound files damaged, for good](bugs/launches/run-outlived-its-lookout.md). With the fix, both cases went on in about 30 s. A shortage while `run` indexes still ends the launch, and the next one works.
+- **The slow recovery, which is open.** With one of 20 senders replaced and two paused, one sample took 110 s. Each sender finds lost holders by itself, at 10 s for each in turn, and all three came first for that sample's file. The logs show one sender after another beginning that wait, so the worker seems to move on before it ends. With 1, 3 or 5 of 12 senders paused, a refill took 14 to 34 s, before these changes as after.
+- **The checker's breach** was of **release_is_kept**, in seed 92306: "trainers have had epoch 12, but the leader is at 13". All six machines had asked for 13, the last of them 28 ms before the rig restarted its trainers. So 13 was rightly released, and nobody got it. The rule does not allow for a leader that is ahead, and was left as it is.
+- **The void jobs** were the five that drew malformed lines with 3,001 samples. That makes 334 shards, and staging filled the rig's disk of 1,024 inodes, as tiles had. The sender said so. Five more jobs ran with plain files.
+
+Not checked: an optimised build, more than 20 senders, more than six workers or two relays under a cap, and rates above 800 Mbit/s.
