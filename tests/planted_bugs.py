@@ -95,8 +95,8 @@ BUGS = {
     "keep XORs on top of the budget": [
         (
             "worker/src/cache/reservation.rs",
-            "let most = policy.plan.budget_bytes().min(",
-            "let most = (policy.plan.budget_bytes() << u32::from(policy.plan.has_xors())).min(",
+            "let (budget, useful, file) = (plan.budget_bytes(),",
+            "let (budget, useful, file) = (plan.budget_bytes() << u32::from(plan.has_xors()),",
         ),
     ],
     "take a source's place in its rows from the present mix alone": [

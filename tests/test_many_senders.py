@@ -1,12 +1,15 @@
 """A launch with so many automatic senders that each link carries several files while they index."""
 
+import signal
 import string
 import threading
+import time
 
 import pytest
 
 from cluster import PATIENCE_S, wait_until
 from launches import finish
+from open_bugs import bug_shows
 from test_shares import small_disk  # noqa: F401
 from test_store_lives import read
 from test_store_passes import PEERS, RELAY, is_from, job  # noqa: F401
@@ -61,3 +64,18 @@ def test_they_serve_one_another_the_scattered_samples_of_a_mix(job):  # noqa: F8
     assert count_senders(job) == len(HOSTS)
     finish(job.machines)
     assert job.store.bytes <= 1.05 * job.bytes
+
+
+def test_several_silent_senders_cost_a_refill_only_one_wait(job):  # noqa: F811
+    """A sender gives a silent one 10 s. Which of them a refill meets is a matter of chance."""
+    flags = ("--job", "j", "--spare", 0)
+    job.use_shards("tar", [0.25] * 120)
+    job.machines = [job.start(host, rank, 12, *flags) for rank, host in enumerate(HOSTS[:12])]
+    job.train(0, 1)
+    for machine in job.machines[1:6]:
+        machine.nodes()["sender"].send_signal(signal.SIGSTOP)
+    job.machines[11].cut_power()
+    job.machines[11], began = job.start("x", 11, 12, *flags), time.monotonic()
+    job.train(2)
+    with bug_shows():
+        assert time.monotonic() - began < 20

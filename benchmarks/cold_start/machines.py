@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-SUBNET = "10.77.0"
+SUBNET = "10.91.0"
 STORE_HOST = f"{SUBNET}.254"
 
 
