@@ -67,3 +67,21 @@ The worker's rate in memory is furthest from its aim there. Its profile is flat:
 | huge pages on tmpfs, however long they take to get | 4.4, 4.8, 4.2 | Looking pages up was 6% of the CPU on a busy machine, which gets few. |
 
 None was kept. A sample's original size is now read where it is hashed, which takes a cache miss off the event loop: 0.9% of the CPU by the profile, and not timed by itself.
+
+## The last series, on a busy host
+
+`2bf1de4a` and 0.4.0 ran in turn, three times each, on 32 cores of an EPYC. **Its host was busy:** in a run of two or three minutes the cores waited 19 to 478 s for it, against mostly under 11 in the earlier series,
+and 0.4.0's first run was by far the least disturbed. So these ratios say little either way. Cells have 0.4.0's runs, ours, and the ratio of the medians.
+
+| | 1 MB | 110 KB | 4 KB | 500 B |
+|---|---|---|---|---|
+| a worker in memory, Gbit/s | 9.5, 7.3, 6.9; 9.4, 8.4, 8.5: 1.17 | 9.4, 6.8, 6.2; 8.5, 7.4, 8.6: 1.24 | 3.2, 2.1, 2.1; 3.2, 3.2, 3.9: 1.50 | 0.54, 0.40, 0.45; 0.63, 0.62, 0.66: 1.40 |
+| our share of the bare loop | 0.58 to 0.61 | 0.58 to 0.68 | 0.32 to 0.35 | 0.07 |
+| its memory, MB | 116, 111, 111; 107, 104, 103: 0.94 | 156, 150, 148; 113, 111, 118: 0.75 | 213, 186, 196; 186, 200, 199: 1.02 | 150, 155, 140; 139, 156, 136: 0.93 |
+| a cold epoch of 64 workers, MB/s | 905, 518, 514; 787, 671, 659: 1.30 | 596, 350, 490; 589, 589, 658: 1.20 | 120, 47, 51; 295, 277, 293: 5.7 | 48, 35, 47; 213, 110, 157: 3.3 |
+| a lone cold trainer, MB/s | 729, 594, 660; 587, 513, 803: 0.89 | 318, 251, 319; 423, 690, 703: 2.2 | 51, 13, 33; 193, 213, 192: 5.8 | 5, 4, 6; 83, 51, 60: 12 |
+
+The four cold epochs of eight workers had 973, 657 and 663 MB/s in 0.4.0, and 712, 624 and 785 now.
+
+**The restart was slower than 0.4.0's in every pair:** the runs' medians were 0.28, 0.40 and 0.39 s, against our 0.47, 0.52 and 0.46. So it is level only where cores are free.
+The likely cause is the plan with tiles, whose threads run beside the listing. Putting that plan off (`f73ae72f`) was not tried on such a host.
