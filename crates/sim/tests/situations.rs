@@ -184,3 +184,8 @@ situations! {
     a_job_goes_on_from_a_record_that_only_another_master_was_shown:
         14_210_000_766, "a master takes a record that was shown to another";
 }
+
+#[test]
+fn a_standby_does_not_repeat_a_launch_that_a_silent_master_had_begun() {
+    check(500_000_323, &["a launch waits for a silent master that had begun it"]);
+}

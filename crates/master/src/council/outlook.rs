@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use reshuffle_agreement::{Attendance, Grounds, Quorum, Word};
+use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{ballot::ToHolder, patch::Patch, record::RecordLabel};
@@ -135,11 +136,31 @@ impl Council {
         self.remotes.values().filter(brings_it).filter_map(Remote::name)
     }
 
-    /// Whether the pending launch may have taken effect at another master, since no worker has run throughout it.
+    /// Whether the pending launch may have taken effect at another master: no worker has run throughout it, or one that
+    /// is now silent had begun a ballot for it.
     pub(super) fn may_repeat_the_launch(&self) -> bool {
         let is_named =
             |remote: &&Remote| remote.name().is_some_and(|name| self.config.members.contains(name));
-        self.is_launch_pending() && self.remotes.values().filter(is_named).all(|remote| remote.rejoins)
+        self.is_launch_pending()
+            && (self.remotes.values().filter(is_named).all(|remote| remote.rejoins)
+                || self.knows_of_a_silent_masters_ballot())
+    }
+
+    /// A launch needs every worker's promise, but can pass without one that is then cut off. That worker has run
+    /// throughout, and only its promise tells of the launch.
+    fn knows_of_a_silent_masters_ballot(&self) -> bool {
+        let Some(peers) = self.other_ledgers() else { return false };
+        let promises = self.remotes.values().map(|remote| remote.summary.promised);
+        let is_known = promises.chain([self.ledger.durable().promised()]).any(|ballot| {
+            Some(ballot.launch) == self.config.launch
+                && ballot.master != self.config.id
+                && !peers.has_heard_from(ballot.master)
+        });
+        mark!(
+            "a launch waits for a silent master that had begun it",
+            is_known && self.missing_master().is_some()
+        );
+        is_known
     }
 
     /// Whether every listed master has said what it holds. A first beginning can do without those that do not run.
