@@ -264,3 +264,8 @@ A developer who had not written them read these changes of the fault checks:
 | `other_job` | The other job reads a copy of the first corpus. | As strict: its corpus no longer has it refused before it meets this job. |
 | Injected disk errors | They also hit `io_submit`. | Stricter. |
 | Jobs under mixes | **by_mix** replaces the count of each epoch's draws. | The same for every job without mixes. |
+
+## At the release
+
+A reviewer who had written neither read these. The planted bug "keep XORs on top of the budget" follows its line, and the simulation still catches it.
+One slow case of `test_a_life_reads_the_store_once` [misses its limit of 1.2 passes](the-store-in-a-whole-life.md#an-early-start-asks-twice). It is now a strict expected failure, and fails outright above 1.3.

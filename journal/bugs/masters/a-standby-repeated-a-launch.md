@@ -13,3 +13,7 @@ Masters that merely compete hear each other, so they can still begin without a t
 **Test.** `a_standby_does_not_repeat_a_launch_that_a_silent_master_had_begun`.
 
 **Cost.** With no etcd, if a launch's first master dies for good between asking for promises and its proposal, the standby cannot begin that launch. It must be launched again.
+A master that restarts in that moment has a new id, so the launch then needs every listed master.
+
+**What may be left.** A reviewer named two narrower variants, which nobody has reproduced in 12,000 seeds of launches. A master's answer counts for 2.5 s, within which it could commit, fall silent, and have its workers wiped.
+And a holder keeps only its latest promise, so a third master's ballot can hide the first one's. The whole cure is to remember every master that has begun the launch, and to require its ledger's promise.
