@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use super::pause::Uptime;
+use reshuffle_shell::uptime::Uptime;
 
 /// The head gives a silent machine's place away no sooner than 2 s after this.
 const HOLD_AFTER: Duration = Duration::from_secs(10);

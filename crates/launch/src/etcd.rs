@@ -10,6 +10,7 @@ use reshuffle_wire::{control::LaunchId, record::Decisions};
 use super::{
     Launch,
     earlier::{Earlier, GONE_AFTER},
+    fence::rules,
     masters::{self, Asker, Reply},
     rendezvous::protocol::{Job, LastLaunch, Predecessor, Preparation, Recorded, Start},
 };
@@ -21,7 +22,7 @@ impl Launch {
         job: Job,
         Preparation { known_launches, earlier_jobs, .. }: &Preparation,
         stranger: &mut Stranger,
-    ) -> Result<Result<Option<Decisions>, String>> {
+    ) -> Result<Result<(Option<Decisions>, Predecessor), String>> {
         let (etcd, former_name) = (self.args.etcd_of(job.id)?, self.args.former_name_in_etcd(job.id));
         let former_keys = former_name.as_ref().map(|name| self.args.etcd_under(name)).transpose()?;
         let mut held = earlier_jobs.iter().filter(|it| it.job == job).peekable();
@@ -32,6 +33,8 @@ impl Launch {
         // While etcd is away every job loses its leader, so what was seen before an outage does not count.
         let seen = std::mem::take(stranger);
         let look = || {
+            // First, so that any launch which begins after this look began has changed it.
+            let claim = etcd.at_any_member(Etcd::launch_claim)?;
             let record = decisions_in(&etcd)?;
             *stranger = seen;
             let (mut etcd, mut record) = (&etcd, record);
@@ -45,11 +48,16 @@ impl Launch {
                 }
             }
             let record = record.filter(|it| it.spec.id() == job.id);
-            let writer = record.as_ref().map(|it| (job.id, it.roster.launch.id));
-            if let Some(awaited) = stranger.objection(self, etcd, writer, is_strange)? {
+            let writer = record.as_ref().map(|it| it.roster.launch.id);
+            let predecessor = Predecessor { claim, writer };
+            let unended =
+                predecessor.latest().filter(|_| rules::must_wait(predecessor.claim.as_ref(), writer));
+            if let Some(awaited) =
+                stranger.objection(self, etcd, unended.map(|id| (job.id, id)), is_strange)?
+            {
                 return Ok(Err(awaited));
             }
-            Ok(Ok(record))
+            Ok(Ok((record, predecessor)))
         };
         let found = look().unwrap_or_else(|line: String| Err(format!("etcd; {line}")));
         if would_lose_changes && !self.args.new_job {
@@ -112,7 +120,7 @@ pub struct Stranger {
 }
 
 impl Stranger {
-    /// What to wait for, if anything. Fails if etcd does not answer. `record` is the launch that has written it.
+    /// What to wait for, if anything. Fails if etcd does not answer. `record` is the last launch that etcd knows of.
     pub fn objection(
         &mut self,
         launch: &Launch,
@@ -142,15 +150,6 @@ impl Stranger {
 
 pub fn decisions_in(etcd: &Etcd) -> Result<Option<Decisions>, String> {
     Ok(etcd.at_any_member(Etcd::record)?.and_then(|saved| Some(saved.holder.record()?.payload.clone())))
-}
-
-impl Predecessor {
-    pub fn of(Decisions { roster, .. }: &Decisions) -> Self {
-        let workers = roster.workers().iter().filter(|(_, it)| it.state.is_member() || it.joining.is_some());
-        let workers = workers.map(|(name, _)| name.clone()).collect();
-        let most_machines = roster.workers().len() as u32;
-        Self { launch: roster.launch.id, workers, most_machines }
-    }
 }
 
 impl Recorded {

@@ -21,6 +21,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use reshuffle_program::{host, logging, settings};
+use reshuffle_shell::uptime::Uptime;
 use rustix::{
     io::{FdFlags, fcntl_setfd, ioctl_fionbio},
     process::{
@@ -31,7 +32,7 @@ use rustix::{
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
 use super::{
-    pause::{Pause, Uptime, hold_all_but_ranks},
+    pause::{Pause, hold_all_but_ranks},
     witness::Witness,
 };
 

@@ -68,8 +68,8 @@ use reshuffle_program::{flags::Transport, host, logging};
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
 
-pub use self::{flags::LaunchFlags, folder::MachineFolder, room::LocalWorker};
 use self::{
+    fence::{CLAIM_IS_LOST, Claimant},
     keeper::Signals,
     meeting::Meeting,
     place::Place,
@@ -78,6 +78,7 @@ use self::{
     replace::REPLACED,
     session::{Session, stage_after},
 };
+pub use self::{flags::LaunchFlags, folder::MachineFolder, room::LocalWorker};
 
 const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
 /// A line with `--replace` that has joined a launch, and sees that replaced within this, was typed for the new one.
@@ -120,12 +121,14 @@ impl Launch {
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun, mut was_signalled) = (None, None, false, false);
         let (mut joined_at, mut is_being_named, mut is_dispensable) = (None, false, false);
+        let (mut claimant, mut left_out) = (None, Vec::new());
         let outcome = self.await_start(&mut meeting).and_then(|started| {
             let Some((mut start, clearing, unkept)) = started else {
                 logging::notice("the launch has succeeded, and did not need this spare");
                 return Ok(0);
             };
             meeting.share = None;
+            claimant = Claimant::new(self, &start)?;
             joined_at = Some(Instant::now());
             let record = self.record_of(&start);
             is_being_named = start.was_unnamed && record.name().is_some();
@@ -162,12 +165,13 @@ impl Launch {
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
             (has_begun, was_signalled) = (session.has_begun(), session.was_signalled());
-            is_dispensable = session.is_dispensable();
+            (is_dispensable, left_out) = (session.is_dispensable(), session.left_out());
             self.name_the_offset(&start, |_, _| matches!(outcome, Ok(0)));
             outcome
         });
         let ended_at = Instant::now();
         let Meeting { mut attendee, head, .. } = meeting;
+        attendee.report_finished();
         attendee
             .leave(outcome.as_ref().map_or_else(|error| stage_after(error, is_dispensable), |_| Stage::Left));
         if let Some(record) = recorded.filter(|record| record.may_go_on && attendee.ends_everywhere()) {
@@ -177,6 +181,10 @@ impl Launch {
                 is_being_named: is_being_named && !has_begun,
                 ..record
             });
+        }
+        if let Some(claimant) = claimant {
+            let goes_on = attendee.is_dismissed() && attendee.roll().end.is_none();
+            claimant.close(attendee.roll(), if goes_on { &[] } else { &left_out });
         }
         // The head's last word must reach the others.
         let deadline = Instant::now() + HEAD_ENDS_WITHIN;
@@ -191,6 +199,9 @@ impl Launch {
         let cause = match &outcome {
             Err(_) if attendee.is_to_start_over() && !has_begun => {
                 Some("a machine was lost as the launch began; launching again with those that are left")
+            }
+            Err(error) if !has_begun && error.to_string().ends_with(CLAIM_IS_LOST) => {
+                Some("another launch of this job has begun meanwhile; launching again after that one")
             }
             Err(error) if has_joined_the_wrong_one && error.to_string().ends_with(REPLACED) => Some(
                 "this machine had joined the launch that is being replaced; launching again with the new one",

@@ -221,6 +221,7 @@ impl Launch {
             share_port: None,
             reads_the_store: false,
             room: Room::default(),
+            waited_for: self.folder.waited_for(),
             may_be_a_spare: !self.place.machines.is_fixed(),
         })
     }

@@ -40,10 +40,8 @@ impl Newcomers {
             roll.joined.iter().filter(|it| before.contains(&it.id) && !self.recorded.contains(&it.id))
         {
             let name = &machine.worker;
-            // The job would stand still for a new member that has yet to see an earlier launch out.
-            let is_due = status.members.contains(name)
-                || live.contains(name)
-                || machine.has_nodes && status.evicted.contains(name);
+            // The job would stand still for a new member whose worker has yet to call, or cannot.
+            let is_due = status.members.contains(name) || live.contains(name);
             if machine.returns {
                 if is_due && status.evicted.contains(name) && fits(name) {
                     returning.push(name.clone());

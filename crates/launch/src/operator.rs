@@ -13,7 +13,7 @@ use std::{
 use anyhow::Result;
 use reshuffle_monitor::announce_when_blocked;
 use reshuffle_program::settings::words;
-use reshuffle_shell::{ledger::etcd::Etcd, operator, security::Security};
+use reshuffle_shell::{operator, security::Security};
 use reshuffle_wire::{
     access::Role,
     control::ToMaster,
@@ -22,6 +22,7 @@ use reshuffle_wire::{
 
 use super::{
     Launch,
+    fence::Claimant,
     leavers::Leavers,
     masters::{ASK_WITHIN, Asker, Reply},
     newcomers::Newcomers,
@@ -45,6 +46,8 @@ pub struct Situation {
     pub is_command_running: bool,
     /// The command has ended, and the launcher puts no other in its place.
     pub has_ended: bool,
+    /// The command has failed, and another machine may have the worker's name by now.
+    pub has_given_up_its_name: bool,
     pub is_head_silent: bool,
 }
 
@@ -71,7 +74,7 @@ impl Lookout {
             start.roles.has(NodeKind::Master).then(|| Operator::new(launch, start)).transpose()?;
         let (shared, (send, looks)) = (Arc::<Mutex<Situation>>::default(), mpsc::channel());
         let (situation, joining) = (shared.clone(), start.joining.filter(|_| !start.returns));
-        let is_head = start.is_head;
+        let (is_head, claimant) = (start.is_head, Claimant::new(launch, start)?);
         reshuffle_threads::spawn(move || {
             let (mut pause, mut has_told_of_end, mut is_led) = (FIRST_PAUSE, false, false);
             for turn in 0.. {
@@ -90,8 +93,16 @@ impl Lookout {
                     continue;
                 }
                 has_told_of_end = now.has_ended;
-                let asker = Asker { joining, has_ended: now.has_ended, is_head, ..record.asker() };
+                let asker = match now.has_given_up_its_name {
+                    true => Asker { is_head, ..Asker::default() },
+                    false => Asker { joining, has_ended: now.has_ended, is_head, ..record.asker() },
+                };
                 let replies = record.call_until_led(&security, asker);
+                if let Some((claimant, leader)) =
+                    claimant.as_ref().zip(replies.iter().filter_map(Reply::report).find(|it| it.leads))
+                {
+                    claimant.keep_up(leader.claim.as_ref(), &now.roll);
+                }
                 let look = Look {
                     has_told_of_end,
                     reports: replies.iter().filter_map(Reply::report).cloned().collect(),
@@ -117,8 +128,6 @@ impl Lookout {
 pub struct Operator {
     launch: LastLaunch,
     security: Security,
-    /// Until it has been told where the launch's masters are.
-    etcd: Option<Etcd>,
     newcomers: Newcomers,
     leavers: Leavers,
     /// The masters have been told of one that is lost, and so must hear if it is back.
@@ -134,16 +143,8 @@ impl Operator {
                 [vec![start.master_list()], words(&flags.for_role(Role::Operator)?)?].concat().join(" ");
             announce_when_blocked(record.master_addresses(), security.clone(), run);
         }
-        let etcd = launch.args.has_etcd().then(|| launch.args.etcd_of(start.job.id)).transpose()?;
         let newcomers = Newcomers::new(launch.place.machines);
-        Ok(Self {
-            launch: record,
-            security,
-            etcd,
-            newcomers,
-            leavers: Leavers::default(),
-            has_excused: false,
-        })
+        Ok(Self { launch: record, security, newcomers, leavers: Leavers::default(), has_excused: false })
     }
 
     fn look(&mut self, roll: &Roll) -> Option<Status> {
@@ -152,7 +153,6 @@ impl Operator {
             self.launch.excuse_masters(&self.security, &roll.lost_masters);
         }
         let status = self.launch.ask_leader(&self.security, &ToMaster::AskStatus)?;
-        self.etcd.take_if(|etcd| etcd.note_masters(self.launch.id, &self.launch.masters).is_ok());
         let removal = self.leavers.request(&status, roll);
         if let Some(request) = self.newcomers.request(&status, roll).or(removal)
             && let Some(changed) = self.launch.ask_leader(&self.security, &request)

@@ -5,22 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::{
-    process::{Pid, Signal, kill_process},
-    time::{ClockId, clock_gettime},
-};
+use reshuffle_shell::uptime::{Uptime, uptime};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::keeper::children_of;
 
 /// That catches any process that was being started.
 const REPEAT_AFTER: Duration = Duration::from_secs(1);
-
-/// A time that all of a machine's processes agree on. Unlike an `Instant`, it passes while the machine sleeps.
-pub type Uptime = Duration;
-
-pub fn uptime() -> Uptime {
-    clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted")
-}
 
 pub struct Pause {
     keeper: Pid,

@@ -24,6 +24,7 @@ use super::{
     Launch,
     earlier::Earlier,
     etcd::{Stranger, decisions_in},
+    fence::Claimant,
     folder::Clearing,
     job::{check_settings, identify, votes_for_confirmed_changes},
     keeper::Signals,
@@ -34,8 +35,7 @@ use super::{
     rendezvous::{
         Attendee,
         protocol::{
-            EarlierJob, FromHead, Job, LastLaunch, NodeKind, Predecessor, Preparation, Recipe, Recorded,
-            Stage, Start,
+            EarlierJob, FromHead, Job, LastLaunch, NodeKind, Preparation, Recipe, Recorded, Stage, Start,
         },
     },
     session::STOP_WITHIN,
@@ -151,6 +151,9 @@ impl Launch {
             };
             self.wait_while(&mut meeting.attendee, &record, is_taken)?;
         }
+        if let Some(claimant) = Claimant::new(self, &start)? {
+            self.wait_while(&mut meeting.attendee, &record, || claimant.take_over(start.claims_from))?;
+        }
         if start.succeeds_another {
             let awaited = format!("the worker of the machine that was {} to stop", start.worker);
             let is_heard =
@@ -213,7 +216,8 @@ impl Launch {
         loop {
             match meeting.attendee.next() {
                 Some(FromHead::Start(start)) => return Ok(Some(*start)),
-                Some(FromHead::Spare) => {
+                Some(FromHead::Spare(launch)) => {
+                    launch.into_iter().for_each(|launch| self.folder.note_waiting_for(launch));
                     if !std::mem::replace(&mut is_a_spare, true) {
                         logging::notice(
                             "all places in the launch are still held, so this machine is a spare; it takes that of a \
@@ -524,10 +528,10 @@ impl Launch {
                 _ => found.unkept = Some(manifest.clone()),
             }
         }
-        let mut recorded = None;
+        let (mut recorded, mut predecessor) = (None, None);
         if roles.has_first_master() && self.args.has_etcd() {
             match self.look_in_etcd(job, preparation, &mut found.stranger)? {
-                Ok(found) => recorded = found,
+                Ok(found) => (recorded, predecessor) = (found.0, Some(found.1)),
                 Err(awaited) => return Ok(Readiness::Awaits(awaited)),
             }
         }
@@ -541,7 +545,7 @@ impl Launch {
             master_port: found.master_port,
             round: *round,
             recorded: recorded.as_ref().and_then(|it| Recorded::of(it, *machines)),
-            predecessor: recorded.as_ref().map(Predecessor::of),
+            predecessor,
             recipe: Some(Recipe::of(manifest)),
             given_up,
             survey: (roles.has_first_sender() && self.settings().automatic_senders > 0)

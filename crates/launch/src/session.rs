@@ -14,19 +14,22 @@ use reshuffle_folder::write_output;
 use reshuffle_monitor::report;
 use reshuffle_node::Time;
 use reshuffle_program::{host::path_text, logging, nodes::Supervisor};
-use reshuffle_shell::ledger::FileLedger;
-use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
+use reshuffle_shell::{ledger::FileLedger, uptime::uptime};
+use reshuffle_wire::{
+    access::Role,
+    control::ToMaster,
+    status::{LaunchReport, Status},
+};
 use rustix::process::{Signal, geteuid};
 
 use super::{
     Launch,
     agent_guard::{AgentGuard, Store, Treatment},
-    fence::{self, Fence, Permit},
+    fence::{self, CLAIM_IS_LOST, Fence, Permit, rules::Standing},
     inherited,
     keeper::{Keeper, Signals},
     nodes,
     operator::{Look, Lookout, Situation},
-    pause::uptime,
     rendezvous::{
         Attendee, PLACE_WAS_TAKEN,
         protocol::{FromHead, LastLaunch, Losses, NodeKind, Outsiders, Stage, Start},
@@ -77,6 +80,12 @@ pub struct Session<'a> {
     fence: Option<Fence>,
     /// With the address of torchrun's store. The head has none, since it keeps its place.
     agent_guard: Option<(AgentGuard, SocketAddr)>,
+    /// The command has ended, and is not started again.
+    has_finished: bool,
+    /// The command has succeeded, and this machine has stayed for as long as any other's was known to run.
+    has_seen_the_others_out: bool,
+    /// The leader's answer at the last look. Only another master could know better, so an only master's last one stands.
+    leaders_word: Option<LaunchReport>,
     /// The command has been killed, to be started again.
     is_restarting: bool,
     /// When this process was last told to stop.
@@ -138,6 +147,9 @@ impl<'a> Session<'a> {
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
             agent_guard: None,
+            has_finished: false,
+            has_seen_the_others_out: false,
+            leaders_word: None,
             is_restarting: false,
             signalled_at: None,
             inherits_the_report: false,
@@ -162,6 +174,14 @@ impl<'a> Session<'a> {
     /// Whether the others can do without this machine, and will evict it if it fails.
     pub fn is_dispensable(&self) -> bool {
         self.is_leaving || self.has_begun() && self.situation.is_rejoining
+    }
+
+    /// The workers that the job has gone on or come to its end without. Their commands would save an older state.
+    pub fn left_out(&self) -> Vec<String> {
+        let Some(LaunchReport { outsiders, silent, .. }) = &self.leaders_word else { return Vec::new() };
+        let unheard =
+            silent.iter().chain(&self.attendee.roll().silent).filter(|_| self.has_seen_the_others_out);
+        outsiders.iter().chain(unheard).cloned().collect()
     }
 
     /// Waits until the command may start. Returns an exit code if a signal comes first.
@@ -331,11 +351,7 @@ impl<'a> Session<'a> {
             }
             _ => {}
         }
-        // In the words of a master, which may hear of it first.
-        ensure!(
-            !self.fence.as_mut().is_some_and(Fence::has_a_successor),
-            "a later launch has taken the job over"
-        );
+        self.check_the_claim()?;
         self.situation.roll.clone_from(self.attendee.roll());
         // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
@@ -361,6 +377,20 @@ impl<'a> Session<'a> {
         verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
     }
 
+    fn check_the_claim(&mut self) -> Result<()> {
+        let Some(fence) = &mut self.fence else { return Ok(()) };
+        match fence.standing() {
+            Standing::Superseded if !fence.was_named() && !self.start.is_late() => bail!(CLAIM_IS_LOST),
+            // In the words of a master, which may hear of it first.
+            Standing::Superseded => bail!("a later launch has taken the job over"),
+            Standing::Displaced if !self.has_finished => {
+                self.is_displaced = true;
+                bail!("{PLACE_WAS_TAKEN}, or the launch has ended without it")
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn take_look(&mut self, Look { reports, leader, status, has_told_of_end }: Look) {
         if let Some((guard, _)) = self.agent_guard.as_mut().filter(|_| !reports.is_empty()) {
             guard.hear_a_master(uptime());
@@ -383,6 +413,8 @@ impl<'a> Session<'a> {
             self.inherits_the_report =
                 is_first_away && leader == self.start.roles.number_of(NodeKind::Master);
         }
+        let earlier = self.leaders_word.take().filter(|_| self.start.masters.len() == 1);
+        self.leaders_word = reports.iter().find(|it| it.leads).cloned().or(earlier);
         self.has_told_of_end = has_told_of_end;
         self.take_status(status);
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
@@ -523,10 +555,16 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
+    fn finish_as(&mut self, stage: Stage) {
+        self.has_finished = true;
+        self.attendee.report_finished();
+        self.attendee.report(stage);
+    }
+
     /// Keeps a master running while other machines' commands save after a signal. One that may not ask etcd has its
     /// permit from the masters alone.
     fn serve_those_that_save(&mut self) {
-        self.attendee.report(Stage::Stopped);
+        self.finish_as(Stage::Stopped);
         while self.fence.as_mut().map(Fence::permit) == Some(Permit::Valid)
             && self.attendee.roll().stopping.iter().any(|worker| *worker != self.start.worker)
             && !self.attendee.is_dismissed()
@@ -543,10 +581,11 @@ impl<'a> Session<'a> {
         }
         let is_for_good = code == 0 || self.launch.place.machines.is_fixed();
         (self.situation.is_command_running, self.situation.has_ended) = (false, is_for_good);
-        self.attendee.report(if code == 0 { Stage::Succeeded } else { Stage::Failed });
+        self.finish_as(if code == 0 { Stage::Succeeded } else { Stage::Failed });
         if !is_for_good {
             // So that it can be evicted, if the launcher goes on without this machine.
             self.nodes.stop(Role::Worker);
+            self.situation.has_given_up_its_name = !self.start.is_head;
         }
         // The masters must not take this machine for lost, and go on without it.
         let must_tell = code != 0 && is_for_good && self.launch.evicts();
@@ -559,6 +598,7 @@ impl<'a> Session<'a> {
                 return;
             }
         }
+        self.has_seen_the_others_out = code == 0;
     }
 
     /// The head says. If that is lost and the job goes on, the masters do.

@@ -17,6 +17,7 @@ use reshuffle_marks::mark;
 use reshuffle_node::{Time, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
+    claim::LaunchClaim,
     control::{EndWhen, JoiningId, LaunchId, Order, WorkerInfo},
     status::LaunchReport,
 };
@@ -41,6 +42,7 @@ pub struct LaunchNotes {
     /// When the `run` of each member's machine last asked, or was first missed.
     asked_at: BTreeMap<String, Time>,
     survey: Survey,
+    claim: Option<LaunchClaim>,
 }
 
 /// A survey takes a pass over all machines, and all of them ask for it.
@@ -187,9 +189,15 @@ impl Master {
             was_removed,
             should_leave,
             changed,
+            claim: notes.claim.clone(),
             is_replaced: notes.is_replaced,
             is_check_wanted: (notes.checked_until..notes.check_wanted_until).contains(&now),
         }
+    }
+
+    /// Takes the job's claim in etcd, to pass it on to machines that need not reach etcd themselves.
+    pub fn relay_claim(&mut self, claim: Option<LaunchClaim>) {
+        self.launch.claim = claim;
     }
 
     /// The answer for a worker of another launch. One that was started by hand has none, and may join any.

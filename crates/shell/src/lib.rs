@@ -28,6 +28,7 @@ mod socket;
 mod socket_threads;
 mod stream;
 mod unix_stream;
+pub mod uptime;
 
 pub use disk_threads::DiskThreads;
 pub use lanes::Lanes;

@@ -17,6 +17,7 @@ pub mod ballot;
 pub mod block;
 pub mod bounds;
 pub mod cadence;
+pub mod claim;
 pub mod control;
 pub mod erasure;
 pub mod file_order;

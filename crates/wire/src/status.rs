@@ -7,6 +7,7 @@ use reshuffle_plan::{Checkpoint, Epoch, JobId, JobSpec, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    claim::LaunchClaim,
     frame::Incarnation,
     record::JobName,
     shared_link::{LinkSettings, Tally},
@@ -205,6 +206,8 @@ pub struct LaunchReport {
     /// For a machine that is joining, until its worker is heard: the job's settings, if it has added or dropped samples.
     #[serde(default)]
     pub changed: Option<JobSpec>,
+    /// The job's claim in etcd, as this master read it when it last renewed its lease.
+    pub claim: Option<LaunchClaim>,
 }
 
 /// Where the master found the corpus and its manifest, and the settings that select its samples.

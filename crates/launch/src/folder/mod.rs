@@ -57,6 +57,8 @@ use super::{
 };
 
 const MANIFEST: &str = "manifest";
+/// Has the id of the launch in which this machine was a spare, until it is in one.
+const WAITED_FOR: &str = "waited-for";
 const LOGS: &str = "logs";
 const LOSSES_EXTENSION: &str = "losses";
 
@@ -70,6 +72,8 @@ pub struct MachineFolder {
     /// The launches in the folders that were passed over, since they were in use.
     beside: Vec<LastLaunch>,
     claims: Mutex<Claims>,
+    /// As in the file [`WAITED_FOR`], which a full disk may refuse.
+    waited_for: Mutex<Option<LaunchId>>,
 }
 
 struct Claims {
@@ -96,7 +100,9 @@ impl MachineFolder {
         let (path, contents) =
             (claims.own.path.clone(), claims.unnamed.as_ref().unwrap_or(&claims.own).contents.clone());
         let socket = path.join(format!("{:012x}.sock", host::random() >> 16));
-        let folder = Self { path, socket, contents, rivals, beside, claims: Mutex::new(claims) };
+        let waited_for =
+            Mutex::new(fs::read_to_string(path.join(WAITED_FOR)).ok().and_then(|it| it.parse().ok()));
+        let folder = Self { path, socket, contents, rivals, beside, claims: Mutex::new(claims), waited_for };
         folder.replace_sockets().map_err(|error| claim::unusable(&folder.path, &error))?;
         Ok(folder)
     }
@@ -166,6 +172,15 @@ impl MachineFolder {
 
     pub fn last_launch(&self) -> Option<&LastLaunch> {
         self.contents.last.as_ref()
+    }
+
+    pub fn waited_for(&self) -> Option<LaunchId> {
+        *self.waited_for.lock().expect("nothing panics under it")
+    }
+
+    pub fn note_waiting_for(&self, launch: LaunchId) {
+        *self.waited_for.lock().expect("nothing panics under it") = Some(launch);
+        _ = overwrite(&self.path.join(WAITED_FOR), launch.to_string().as_bytes());
     }
 
     pub fn released(&self) -> Option<Released> {
@@ -240,6 +255,8 @@ impl MachineFolder {
         timeout: Duration,
     ) -> Result<()> {
         let shown = self.path.display();
+        unless_missing(fs::remove_file(self.path.join(WAITED_FOR)))
+            .with_context(|| format!("cannot write in {shown}"))?;
         self.adopt_if_resumed(launch).with_context(|| format!("cannot move the job's folder to {shown}"))?;
         unless_missing(fs::rename(self.path.join(OLD_LOCK), self.path.join(LOCK)))
             .with_context(|| format!("cannot write in {shown}"))?;

@@ -330,6 +330,11 @@ pub fn name_candidates(members: Option<&Membership>) -> impl Iterator<Item = Str
 }
 
 impl Arrival {
+    /// Its last launch, if its line may be of that one's job.
+    pub fn resumed(&self) -> Option<&LastLaunch> {
+        self.last.as_ref().filter(|_| self.answers_for_last)
+    }
+
     pub fn last_launch_of(&self, job: JobId) -> Option<&LastLaunch> {
         self.last.as_ref().filter(|last| last.job.id == job)
     }

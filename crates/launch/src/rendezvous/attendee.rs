@@ -61,6 +61,7 @@ impl Attendee {
             stage: Stage::Waiting,
             outsiders: None,
             asks_to_leave: None,
+            has_finished: false,
             pace: None,
             new_reports,
             pass_on,
@@ -103,6 +104,10 @@ impl Attendee {
 
     pub fn report(&self, stage: Stage) {
         _ = self.reports.send(ToHead::Report(stage));
+    }
+
+    pub fn report_finished(&self) {
+        _ = self.reports.send(ToHead::Finished);
     }
 
     pub fn report_pace(&self, pace: StorePace) {
@@ -203,6 +208,7 @@ struct HeadLink {
     stage: Stage,
     outsiders: Option<Outsiders>,
     asks_to_leave: Option<bool>,
+    has_finished: bool,
     /// The latest, until it is sent.
     pace: Option<StorePace>,
     new_reports: Receiver<ToHead>,
@@ -247,6 +253,7 @@ impl Machine for HeadLink {
             FromHead::Start(start) => {
                 (self.launch, self.needs_the_head) = (Some(start.launch), start.needs_the_head)
             }
+            FromHead::Spare(launch @ Some(_)) => self.arrival.waited_for = *launch,
             FromHead::Over | FromHead::StartOver | FromHead::Abort(_) => {
                 out.close(link);
                 (self.link, self.answered_link, self.deadline) = (None, None, Time::MAX);
@@ -273,6 +280,10 @@ impl Machine for HeadLink {
                     self.pace = Some(pace);
                     continue;
                 }
+                Ok(ToHead::Finished) => {
+                    self.has_finished = true;
+                    continue;
+                }
                 Ok(ToHead::Outsiders(workers)) => self.outsiders = Some(workers),
                 Ok(ToHead::AsksToLeave(asks)) => self.asks_to_leave = Some(asks),
                 Err(TryRecvError::Disconnected) => out.fail("this machine has left"),
@@ -294,6 +305,9 @@ impl Machine for HeadLink {
             }
             if let Some(asks) = self.asks_to_leave {
                 out.send(link, &ToHead::AsksToLeave(asks));
+            }
+            if self.has_finished {
+                out.send(link, &ToHead::Finished);
             }
             if let Some(pace) = self.pace.take() {
                 out.send(link, &ToHead::Pace(pace));

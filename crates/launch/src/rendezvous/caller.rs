@@ -35,6 +35,8 @@ pub struct Caller {
     pub lacks_manifest: bool,
     /// As in [`ToHead::AsksToLeave`].
     pub asks_to_leave: bool,
+    /// As in [`ToHead::Finished`].
+    pub has_finished: bool,
     /// As in [`ToHead::Pace`].
     pub pace: StorePace,
     /// The caller has the manifests of its last job, and has found that the line gives that up.
@@ -54,13 +56,16 @@ impl Caller {
 
     /// Whether it has been told that it is a spare, on this link or an earlier one, and has not started since.
     pub fn is_a_spare(&self) -> bool {
-        !self.has_started() && (self.stage == Stage::Spare || self.told == Some(FromHead::Spare))
+        !self.has_started() && (self.stage == Stage::Spare || matches!(self.told, Some(FromHead::Spare(_))))
     }
 
     /// Whether it has been told to start, on this link or an earlier one.
     pub fn has_started(&self) -> bool {
         self.launch.is_some()
-            || !matches!(self.told, None | Some(FromHead::Wait(_) | FromHead::Spare | FromHead::Prepare(_)))
+            || !matches!(
+                self.told,
+                None | Some(FromHead::Wait(_) | FromHead::Spare(_) | FromHead::Prepare(_))
+            )
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     time::Duration,
@@ -20,7 +21,9 @@ use super::{
     automatic::AutomaticSenders,
     awake::AwakeClock,
     caller::{Answers, Caller},
-    protocol::{Arrival, FromHead, Job, NodeKind, Preparation, Roles, Settings, Stage, Start, ToHead},
+    protocol::{
+        Arrival, FromHead, Job, NodeKind, Predecessor, Preparation, Roles, Settings, Stage, Start, ToHead,
+    },
     running::{Participant, Patience, Running},
     shares::Shares,
     succession,
@@ -29,6 +32,8 @@ use crate::place::JobMarks;
 
 /// How long machines are given to read the last word.
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
+/// Machines that are started together call within this of each other.
+const FOLDERS_COME_WITHIN: Duration = Duration::from_secs(5);
 
 pub struct Head {
     /// The incarnation of the head's own machine.
@@ -188,6 +193,11 @@ impl Head {
             answers.extend(machines.iter().map(|(link, _)| (*link, FromHead::Wait(line.clone()))));
             return Ok(None);
         }
+        if now < self.last_arrival_at + self.wait_for_folders(&machines) {
+            let line = "the machines of the last launch to run this line, before a spare takes a place";
+            answers.extend(machines.iter().map(|(link, _)| (*link, FromHead::Wait(line.into()))));
+            return Ok(None);
+        }
 
         let as_they_came: Vec<_> = machines.iter().map(|(_, caller)| &caller.arrival).collect();
         let counted = succession::without_strangers(&as_they_came);
@@ -282,7 +292,24 @@ impl Head {
         Ok(Some(Running::new(self.own, &self.settings, self.patience, participants)))
     }
 
-    /// The machines of the launch, head first. Any that is one too many is told to wait.
+    /// For how long after the last arrival a spare of an earlier launch leaves its place to that launch's machines. It
+    /// has been calling all along, whereas they must be started again.
+    fn wait_for_folders(&self, machines: &[(LinkId, &Caller)]) -> Duration {
+        let arrivals = || machines.iter().map(|(_, it)| &it.arrival);
+        let Some(awaited) = arrivals().skip(1).filter_map(|it| it.waited_for).max() else {
+            return Duration::ZERO;
+        };
+        let folders =
+            Vec::from_iter(arrivals().filter(|it| it.waited_for.is_none()).filter_map(Arrival::resumed));
+        let latest = folders.iter().max_by_key(|it| it.id).filter(|it| it.id >= awaited);
+        let has_half = latest.is_some_and(|latest| {
+            2 * folders.iter().filter(|it| it.id == latest.id).count() >= latest.members.names().len()
+        });
+        if has_half { FOLDERS_COME_WITHIN } else { self.last_call.max(FOLDERS_COME_WITHIN) }
+    }
+
+    /// The machines of the launch, head first. Any that is one too many is told to wait. Those with the job's latest
+    /// folders come first, since no other has its samples and its record.
     fn select<'a>(
         &self,
         mut callers: Vec<(LinkId, &'a Caller)>,
@@ -292,10 +319,20 @@ impl Head {
             return Vec::new();
         };
         let mut chosen = vec![callers.remove(own)];
+        callers.sort_by_key(|(_, Caller { arrival, .. })| {
+            let folder = arrival.resumed().map(|last| last.id);
+            Reverse(
+                folder.map(|id| {
+                    (id, arrival.waited_for.is_none(), arrival.record.as_ref().map(|it| it.number))
+                }),
+            )
+        });
         let mut ranks: BTreeSet<_> = chosen[0].1.arrival.rank.into_iter().collect();
         let mut left_over = Vec::new();
         for (link, caller) in callers {
-            let has_a_free_rank = caller.arrival.rank.is_none_or(|rank| ranks.insert(rank));
+            // A spare that took a place has the rank of one that stayed, which an elastic launcher does not mind.
+            let has_a_free_rank = caller.arrival.rank.is_none_or(|rank| ranks.insert(rank))
+                || caller.arrival.resumed().is_some() && !self.settings.machines.is_fixed();
             if has_a_free_rank && chosen.len() < self.settings.machines.max {
                 chosen.push((link, caller));
             } else {
@@ -305,7 +342,7 @@ impl Head {
         let is_full = chosen.len() == self.settings.machines.max;
         for (link, arrival, has_a_free_rank) in left_over {
             let answer = match arrival.rank.filter(|_| !has_a_free_rank) {
-                _ if is_full && arrival.may_be_a_spare => FromHead::Spare,
+                _ if is_full && arrival.may_be_a_spare => FromHead::Spare(None),
                 Some(rank) => FromHead::Wait(format!("rank {rank} to be free; another machine has it")),
                 None => FromHead::Wait("a place; all have been taken".into()),
             };
@@ -361,11 +398,15 @@ fn participants(
         Stage::Prepared { survey: Some(survey), .. } => Some(&survey.job),
         _ => None,
     });
-    let takes_over_from =
-        predecessor.filter(|it| !succession::have_all_left(arrivals, it)).map(|it| it.most_machines);
+    let takes_over_from = predecessor.and_then(|it| succession::machines_to_wait_out(arrivals, job.id, it));
     let names = assignment::names(arrivals, job.id, recorded)?;
     let members = Membership::new(&names).map_err(|error| error.to_string())?;
-    let launch = succession::launch_id(arrivals, job.id, now.as_millis() as u64);
+    let launch = succession::launch_id(
+        arrivals,
+        job.id,
+        predecessor.and_then(Predecessor::latest),
+        now.as_millis() as u64,
+    );
     let given_up = succession::launches_given_up(arrivals, job.id, given_up, launch);
     let (head, follows) = (arrivals[0].incarnation, succession::launches_followed(arrivals, job.id, launch));
     let mut held = arrivals.iter().filter_map(|it| it.last_launch_of(job.id));
@@ -411,6 +452,8 @@ fn participants(
             lets_machines_leave: !arrivals[0].settings.machines.is_fixed(),
             began_with_replace: arrivals[0].replaces,
             takes_over_from,
+            claims_from: predecessor.and_then(|it| Some(it.claim.as_ref()?.launch)),
+            handovers: 0,
         };
         Participant::new(now, arrival, start)
     });
@@ -435,6 +478,7 @@ impl Machine for Head {
                     stage_since: now,
                     lacks_manifest: false,
                     asks_to_leave: false,
+                    has_finished: false,
                     pace: Default::default(),
                     gave_up: None,
                     bytes: [body.len(), 0],
@@ -465,6 +509,7 @@ impl Machine for Head {
                 }
             }
             (Ok(ToHead::AsksToLeave(asks)), Some(caller)) => caller.asks_to_leave = asks,
+            (Ok(ToHead::Finished), Some(caller)) => caller.has_finished = true,
             (Ok(ToHead::Pace(pace)), Some(caller)) => caller.pace = pace,
             (outcome, _) => {
                 // A machine of another version reads ours from any answer.

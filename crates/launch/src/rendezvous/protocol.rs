@@ -13,6 +13,7 @@ pub use reshuffle_master::identity::{Job, Origin};
 use reshuffle_plan::{DiskLimit, Epoch, Membership};
 use reshuffle_wire::{
     access::Role,
+    claim::{Handovers, LaunchClaim},
     control::{JoiningId, LaunchId},
     message::{DecodeError, Message, read_control, write_control},
     record::JobRecord,
@@ -33,6 +34,8 @@ pub enum ToHead {
     Arrive(Box<Arrival>, Option<LaunchId>),
     /// Also the heartbeat.
     Report(Stage),
+    /// No command runs on this machine, and this `run` will start none. [`Stage::Left`] and [`Stage::Broken`] may come sooner.
+    Finished,
     /// From the head's own machine: what the masters say of the other machines.
     Outsiders(Outsiders),
     /// Whether the leading master says that this machine is broken, and holds the job up. Only for a head that
@@ -80,8 +83,9 @@ pub enum FromHead {
     /// Completes "waiting for ...".
     Wait(String),
     /// The launch is elastic and has the most machines that it may. This one may wait for a place however long that
-    /// takes. Answered by [`Stage::Spare`], and followed by [`Self::Over`] if the launch succeeds without it.
-    Spare,
+    /// takes. Answered by [`Stage::Spare`], and followed by [`Self::Over`] if the launch succeeds without it. Names the
+    /// launch once that has started.
+    Spare(Option<LaunchId>),
     /// All machines have come. Answered by [`Stage::Prepared`] from those that read the corpus, and else by
     /// [`Stage::Ready`].
     Prepare(Preparation),
@@ -181,6 +185,8 @@ pub struct Arrival {
     /// The machine understands [`FromHead::Spare`].
     #[serde(default)]
     pub may_be_a_spare: bool,
+    /// The last launch in which the machine was a spare, unless it has been in one since.
+    pub waited_for: Option<LaunchId>,
 }
 
 /// A launch of the job in another of a machine's folders, which ran beside the last one.
@@ -209,13 +215,18 @@ pub struct Recorded {
     pub members: Membership,
 }
 
-/// By etcd, the job's last launch, whose commands may still run.
+/// What etcd knows of the job's earlier launches.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Predecessor {
-    pub launch: LaunchId,
-    /// The earlier launch's members, and those that have joined it. Its machines remember the first ones.
-    pub workers: Vec<String>,
-    pub most_machines: u32,
+    pub claim: Option<LaunchClaim>,
+    /// The launch that last wrote the job's record.
+    pub writer: Option<LaunchId>,
+}
+
+impl Predecessor {
+    pub fn latest(&self) -> Option<LaunchId> {
+        self.claim.as_ref().map(|it| it.launch).max(self.writer)
+    }
 }
 
 /// A machine's part in the ballots of its last launch, by its worker's record.
@@ -429,8 +440,13 @@ pub struct Start {
     /// The head's line has `--replace`.
     #[serde(default)]
     pub began_with_replace: bool,
-    /// How many machines the launch before had, if its commands may still run, and etcd fences them.
+    /// The size of the largest earlier launch whose commands may still run, if etcd fences them.
     pub takes_over_from: Option<u32>,
+    /// The launch that had the job's claim in etcd when the first master's machine looked.
+    pub claims_from: Option<LaunchId>,
+    /// How often the worker's name has been taken from a machine in this launch.
+    #[serde(default)]
+    pub handovers: u32,
 }
 
 impl Start {
@@ -444,7 +460,6 @@ impl Start {
 pub struct Joining {
     pub id: JoiningId,
     pub worker: String,
-    pub has_nodes: bool,
     /// As in [`Start`].
     pub returns: bool,
 }
@@ -469,6 +484,16 @@ pub struct Roll {
     pub head_address: Option<IpAddr>,
     #[serde(default)]
     pub losses: Losses,
+    pub handovers: Handovers,
+    /// Present in the roll that comes before the head's last word.
+    pub end: Option<End>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum End {
+    /// As in [`LaunchClaim::is_clean`].
+    Clean,
+    Unclean,
 }
 
 /// The machines whose ranks a collective call would miss. Waiting ranks read this as JSON.

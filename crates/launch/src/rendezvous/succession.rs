@@ -11,6 +11,7 @@ use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_wire::control::LaunchId;
 
 use super::protocol::{Arrival, Job, LastLaunch, Predecessor};
+use crate::fence::rules;
 
 const CLOCKS_AGREE_WITHIN_MS: u64 = 24 * 3600 * 1000;
 /// How far behind the head's clock is taken to be, on other machines' word. Any machine accepts an id with this lead.
@@ -62,14 +63,15 @@ pub fn check_no_trial_has_the_name(machines: &[&Arrival], counted: &[&Arrival]) 
     ))
 }
 
-/// An id for a launch, which is later than those of the job that the machines remember. The clock orders it after
+/// An id for a launch, which is later than those of the job that the machines or etcd remember. The clock orders it after
 /// those that none of them was in. The head comes first among the machines.
-pub fn launch_id(machines: &[&Arrival], job: JobId, clock_ms: u64) -> LaunchId {
+pub fn launch_id(machines: &[&Arrival], job: JobId, in_etcd: Option<LaunchId>, clock_ms: u64) -> LaunchId {
     let id_of = |machine: &&Arrival| Some(machine.last_launch_of(job)?.id.0);
     // On the word of other machines alone, ids could be driven to where no later launch can follow.
     let own = id_of(&machines[0]).unwrap_or_default();
     let limit = (own + CLOCKS_AGREE_WITHIN_MS).max(clock_ms + HEADS_CLOCK_LAGS_BY_MS);
-    let believed = machines.iter().filter_map(id_of).filter(|&id| id <= limit).max();
+    let believed =
+        machines.iter().filter_map(id_of).chain(in_etcd.map(|it| it.0)).filter(|&id| id <= limit).max();
     LaunchId(clock_ms.max(believed.unwrap_or(0) + 1))
 }
 
@@ -94,14 +96,14 @@ fn latest<'a>(launch: LaunchId, ids: impl Iterator<Item = &'a LaunchId>) -> Vec<
     ranked.into_iter().rev().take(REMEMBERED_LAUNCHES).map(|(_, id)| id).collect()
 }
 
-/// Whether all machines of that launch are here. Each holds the folder that it had, so its command has ended.
-pub fn have_all_left(machines: &[&Arrival], Predecessor { launch, workers, .. }: &Predecessor) -> bool {
-    let lasts = machines.iter().filter_map(|it| it.last.as_ref().filter(|last| last.id == *launch));
-    let here = BTreeSet::from_iter(lasts.clone().map(|last| &last.worker));
-    workers
-        .iter()
-        .chain(lasts.take(1).flat_map(|last| last.members.names()))
-        .all(|worker| here.contains(worker))
+/// The size of the largest earlier launch whose commands may still run, if any may.
+pub fn machines_to_wait_out(machines: &[&Arrival], job: JobId, in_etcd: &Predecessor) -> Option<u32> {
+    // Jobs that follow each other under one name share its claim.
+    let held =
+        || machines.iter().flat_map(|it| &it.last).filter(|it| it.job.id == job || it.name().is_some());
+    let (claim, latest) = (in_etcd.claim.as_ref(), held().map(|it| it.id).max().max(in_etcd.writer));
+    let sizes = held().map(|it| it.members.count()).chain(claim.map(|it| it.machines));
+    rules::must_wait(claim, latest).then(|| sizes.max().unwrap_or(machines.len() as u32))
 }
 
 /// Of the machines' last launches, those that could release epochs without them.

@@ -19,6 +19,7 @@ use super::{
 };
 
 const JOB: Job = Job { id: JobId([1; 16]), scheme: SchemeKind::Ring };
+const SPARE: FromHead = FromHead::Spare(None);
 const LAST_CALL: Duration = Duration::from_secs(30);
 
 /// Machine 0 is the head, and knows its own name as a loopback address.
@@ -32,6 +33,7 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         share_port: None,
         reads_the_store: false,
         room: Default::default(),
+        waited_for: None,
         may_be_a_spare: machines.contains(':'),
         host: format!("host{number}"),
         rank: None,
@@ -110,6 +112,7 @@ impl Meeting {
         self.out.actions.iter().filter_map(move |action| match action {
             Action::Send { link, head, .. } if link.0 == machine => {
                 let word = message::decode(&head[LENGTH_BYTES..]).unwrap();
+                let word = if let FromHead::Spare(_) = word { SPARE } else { word };
                 (!matches!(word, FromHead::Alive | FromHead::Roll(_))).then_some(word)
             }
             _ => None,
@@ -263,17 +266,17 @@ fn a_machine_that_a_master_hears_keeps_its_place() {
 
 #[test]
 fn a_machine_too_many_is_a_spare_from_the_start_and_is_dismissed_only_after_a_success() {
-    for (ending, last_word) in [(Stage::Succeeded, FromHead::Over), (Stage::Failed, FromHead::Spare)] {
+    for (ending, last_word) in [(Stage::Succeeded, FromHead::Over), (Stage::Failed, SPARE)] {
         let mut meeting = Meeting::new("1:2");
         (0..3).for_each(|machine| meeting.arrive(machine));
         meeting.pass(1, &[0, 1, 2], &Stage::Waiting);
-        assert_eq!(meeting.last_word_to(2), Some(FromHead::Spare));
+        assert_eq!(meeting.last_word_to(2), Some(SPARE));
         meeting.pass(2, &[0, 1], &prepared(1));
         meeting.pass(3600, &[0, 1], &Stage::Running);
         meeting.pass(1, &[0], &Stage::Succeeded);
         meeting.arrive(3);
         meeting.pass(1, &[1], &Stage::Running);
-        assert_eq!(meeting.last_word_to(2), Some(FromHead::Spare));
+        assert_eq!(meeting.last_word_to(2), Some(SPARE));
         meeting.pass(1, &[1], &ending);
         assert_eq!(meeting.last_word_to(2), Some(last_word));
         assert!(matches!(meeting.last_word_to(3), Some(FromHead::Wait(_))), "it came for the next launch");

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reshuffle_master::Master;
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time, Vitals};
 use reshuffle_program::advice::Advice;
-use reshuffle_shell::ledger::etcd::LeaderLease;
+use reshuffle_shell::ledger::etcd::{LeaderLease, Renewal};
 use reshuffle_wire::{
     cadence::Cadence,
     control::{FromMaster, Order, Term, ToMaster},
@@ -44,9 +44,17 @@ impl<'a> Running<'a> {
         Self { master, indexer, advice, keeper, looks, lease, needs_corpus_at, advise_at: Time::ZERO }
     }
 
-    fn has_lost_the_lease(&self, out: &mut Outbox) -> bool {
-        let Some(cause) = self.lease.and_then(LeaderLease::why_expired) else { return false };
-        out.actions.push(Action::Exit(Exit::Deposed(cause)));
+    /// Returns whether the master may go on. A claim that it relays is then no older than the lease's last renewal.
+    fn check_the_lease(&mut self, out: &mut Outbox) -> bool {
+        let Some(lease) = self.lease else { return true };
+        match lease.check() {
+            Ok(Some(Renewal { claim })) => self.master.relay_claim(claim),
+            Ok(None) => {}
+            Err(cause) => {
+                out.actions.push(Action::Exit(Exit::Deposed(cause)));
+                return false;
+            }
+        }
         true
     }
 
@@ -69,7 +77,7 @@ impl<'a> Running<'a> {
 
 impl Machine for Running<'_> {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
-        if self.has_lost_the_lease(out) {
+        if !self.check_the_lease(out) {
             return;
         }
         match self.indexer.failure() {
@@ -88,7 +96,7 @@ impl Machine for Running<'_> {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        if self.has_lost_the_lease(out) {
+        if !self.check_the_lease(out) {
             return now;
         }
         let mut poll_at = Time::MAX;

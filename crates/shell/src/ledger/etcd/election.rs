@@ -15,7 +15,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    ANSWER_WITHIN, Etcd, EtcdLedger, FolderCopy, FormerName,
+    Etcd, EtcdLedger, FolderCopy, FormerName,
     lease::{LEASE, LeaderLease},
     runs::RunKeys,
 };
@@ -119,7 +119,7 @@ impl Candidate {
     /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch.
     /// Returns nothing if this master must stand by for now.
     fn try_to_win(&mut self, check: Check) -> Result<Option<Leadership>, Failure> {
-        let leader = self.etcd.leader(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?;
+        let leader = self.etcd.leader().map_err(Failure::EtcdUnavailable)?;
         if leader.is_none() || self.copied_at.is_none_or(|at| at.elapsed() >= COPY_EVERY) {
             let saved = self.look(check)?;
             // A takeover must not wait for this master's disk.

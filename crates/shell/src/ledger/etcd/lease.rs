@@ -7,13 +7,15 @@ use std::{
 };
 
 use crossbeam_channel::{Sender, bounded};
-use reshuffle_wire::control::LaunchId;
+use reshuffle_wire::{claim::LaunchClaim, control::LaunchId};
 use serde_json::json;
 
 use super::{
     ANSWER_WITHIN, Etcd, Leader,
+    claim::claim_in,
     gateway::{parse_u64, to_base64},
 };
+use crate::uptime::{Uptime, uptime};
 
 /// How long a lease lasts. Shorter than nodes wait for a silent master, so that a successor is
 /// ready when they look for one.
@@ -38,8 +40,15 @@ pub struct LeaderLease {
 
 struct Validity {
     /// Counted from before the request, so never later than etcd's own idea of it.
-    until: Instant,
+    until: Uptime,
     last_failure: Option<String>,
+    /// The last one, until the master has seen it.
+    renewal: Option<Renewal>,
+}
+
+/// What a renewal has read in etcd beside the leader's key.
+pub struct Renewal {
+    pub claim: Option<LaunchClaim>,
 }
 
 impl LeaderLease {
@@ -51,7 +60,8 @@ impl LeaderLease {
         predecessor: Option<Leader>,
     ) -> Result<Option<Self>, String> {
         let id = getrandom::u64().map_err(|error| error.to_string())? >> 1 | 1;
-        let validity = Arc::new(Mutex::new(Validity { until: Instant::now() + LEASE, last_failure: None }));
+        let validity =
+            Arc::new(Mutex::new(Validity { until: uptime() + LEASE, last_failure: None, renewal: None }));
         let request = json!({ "ID": id.to_string(), "TTL": LEASE.as_secs() });
         etcd.gateway.call("lease/grant", &request, ANSWER_WITHIN)?;
 
@@ -62,18 +72,19 @@ impl LeaderLease {
             for should_make_way in requests {
                 // The renewal that follows finds out how the offer has ended.
                 if should_make_way && Instant::now() >= offer_at {
-                    _ = offer_the_lead(&etcd, id).and_then(|_| etcd.claim(&own_name, launch, id, None));
+                    _ = offer_the_lead(&etcd, id)
+                        .and_then(|_| etcd.take_the_lead(&own_name, launch, id, None));
                     offer_at = Instant::now() + OFFER_EVERY;
                 }
-                let asked_at = Instant::now();
+                let asked_at = uptime();
                 let outcome = keep_alive(&etcd, id);
                 shared.lock().expect("nothing panics under this lock").note(asked_at, outcome);
-                thread::sleep(RENEW_EVERY.saturating_sub(asked_at.elapsed()));
+                thread::sleep(RENEW_EVERY.saturating_sub(uptime() - asked_at));
             }
             _ = etcd.gateway.call("lease/revoke", &json!({ "ID": id.to_string() }), ANSWER_WITHIN);
         });
         let lease = Self { id, validity, renew };
-        let has_won = etcd.claim(name, launch, id, predecessor)?;
+        let has_won = etcd.take_the_lead(name, launch, id, predecessor)?;
         Ok(has_won.then_some(lease).inspect(|lease| lease.renew_soon(false)))
     }
 
@@ -84,19 +95,22 @@ impl LeaderLease {
         _ = self.renew.try_send(should_make_way);
     }
 
-    /// Why the lease is over, if it is.
-    pub fn why_expired(&self) -> Option<String> {
-        let validity = self.validity.lock().expect("nothing panics under this lock");
+    /// Returns the last renewal if that is new, or says why the lease is over.
+    pub fn check(&self) -> Result<Option<Renewal>, String> {
+        let mut validity = self.validity.lock().expect("nothing panics under this lock");
+        if uptime() < validity.until {
+            return Ok(validity.renewal.take());
+        }
         let last_failure = validity.last_failure.as_deref().unwrap_or("it was not renewed in time");
-        (Instant::now() >= validity.until).then(|| format!("the lease on the lead is over: {last_failure}"))
+        Err(format!("the lease on the lead is over: {last_failure}"))
     }
 }
 
 impl Validity {
-    fn note(&mut self, asked_at: Instant, still_leads: Result<bool, String>) {
-        match still_leads {
-            Ok(true) => (self.until, self.last_failure) = (asked_at + LEASE, None),
-            Ok(false) => {
+    fn note(&mut self, asked_at: Uptime, outcome: Result<Option<Renewal>, String>) {
+        match outcome {
+            Ok(renewal @ Some(_)) => *self = Self { until: asked_at + LEASE, last_failure: None, renewal },
+            Ok(None) => {
                 (self.until, self.last_failure) =
                     (asked_at, Some("etcd has ended it, or another master has taken the lead".into()))
             }
@@ -105,10 +119,17 @@ impl Validity {
     }
 }
 
-/// Renews the lease. Returns whether it lives and still holds the leader's key.
-fn keep_alive(etcd: &Etcd, id: u64) -> Result<bool, String> {
+/// Renews the lease. Returns nothing unless it lives and still holds the leader's key.
+fn keep_alive(etcd: &Etcd, id: u64) -> Result<Option<Renewal>, String> {
     let answer = etcd.gateway.call("lease/keepalive", &json!({ "ID": id.to_string() }), RENEW_WITHIN)?;
-    Ok(parse_u64(&answer["result"]["TTL"]) > 0 && etcd.leading_lease(RENEW_WITHIN)? == Some(id))
+    if parse_u64(&answer["result"]["TTL"]) == 0 {
+        return Ok(None);
+    }
+    let reads =
+        [&etcd.leader_key, &etcd.launch_key].map(|key| json!({ "request_range": { "key": to_base64(key) } }));
+    let answer = etcd.gateway.call("kv/txn", &json!({ "success": reads }), RENEW_WITHIN)?;
+    let [leader, launch] = [0, 1].map(|at| &answer["responses"][at]["response_range"]["kvs"][0]);
+    Ok((parse_u64(&leader["lease"]) == id).then(|| Renewal { claim: claim_in(&launch["value"]) }))
 }
 
 fn offer_the_lead(etcd: &Etcd, id: u64) -> Result<bool, String> {

@@ -6,9 +6,11 @@
 //!                           the job record, written only on condition that the writer holds that lease,
 //!                           and that the record is as it left it
 //! /reshuffle/JOB/folder     under `reshuffle up`, the folder that these keys belong to
-//! /reshuffle/JOB/masters    under `reshuffle run`, the launch that led last, and its masters' addresses
+//! /reshuffle/JOB/launch     under `reshuffle run`, the launch whose commands may run
+//! /reshuffle/JOB/masters    that launch, and its masters' addresses
 //! ```
 
+mod claim;
 mod election;
 mod folder_copy;
 mod gateway;
@@ -20,7 +22,6 @@ mod resolver;
 mod runs;
 
 use std::{
-    net::SocketAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -34,7 +35,7 @@ pub use self::{
     election::{Candidate, Leadership},
     folder_copy::FolderCopy,
     gateway::member_url,
-    lease::LeaderLease,
+    lease::{LeaderLease, Renewal},
     owner::Owner,
     relatives::FormerName,
     runs::EtcdLedger,
@@ -59,6 +60,7 @@ pub struct Etcd {
     /// The prefix of all its keys.
     root: String,
     folder_key: String,
+    launch_key: String,
     masters_key: String,
 }
 
@@ -74,9 +76,9 @@ impl Etcd {
 
     fn through(gateway: Arc<Gateway>, job: &str) -> Self {
         let root = format!("{ROOT}{job}/");
-        let [leader_key, folder_key, masters_key] =
-            ["leader", "folder", "masters"].map(|it| format!("{root}{it}"));
-        Self { gateway, leader_key, root, folder_key, masters_key }
+        let [leader_key, folder_key, launch_key, masters_key] =
+            ["leader", "folder", "launch", "masters"].map(|it| format!("{root}{it}"));
+        Self { gateway, leader_key, root, folder_key, launch_key, masters_key }
     }
 
     /// The name of a job that is given none.
@@ -100,40 +102,18 @@ impl Etcd {
 
     /// Succeeds if etcd answers, and lets us read the job's keys.
     pub fn check(&self) -> Result<(), String> {
-        self.leading_lease(ANSWER_WITHIN).map(drop)
+        self.leader().map(drop)
     }
 
-    /// Notes where a launch that leads has its masters, so that it can be found while it has no leader.
-    pub fn note_masters(&self, launch: LaunchId, masters: &[SocketAddr]) -> Result<(), String> {
-        let value = to_base64(json!([launch, masters]).to_string());
-        let request = json!({ "key": to_base64(&self.masters_key), "value": value });
-        self.gateway.call("kv/put", &request, ANSWER_WITHIN).map(drop)
+    /// In base64.
+    fn value_of(&self, key: &str) -> Result<Option<Value>, String> {
+        let answer = self.gateway.call("kv/range", &json!({ "key": to_base64(key) }), ANSWER_WITHIN)?;
+        Ok(answer["kvs"].get(0).map(|pair| pair["value"].clone()))
     }
 
-    /// Empty unless the last note is of this launch.
-    pub fn masters_of(&self, launch: LaunchId) -> Result<Vec<SocketAddr>, String> {
-        Ok(self.noted_masters()?.filter(|(id, _)| *id == launch).map_or(Vec::new(), |(_, masters)| masters))
-    }
-
-    /// The later of the launch that leads, and the last that has noted its masters.
-    pub fn latest_launch(&self) -> Result<Option<LaunchId>, String> {
-        Ok(self.leading_launch()?.max(self.noted_masters()?.map(|(id, _)| id)))
-    }
-
-    fn noted_masters(&self) -> Result<Option<(LaunchId, Vec<SocketAddr>)>, String> {
-        let request = json!({ "key": to_base64(&self.masters_key) });
-        let answer = self.gateway.call("kv/range", &request, ANSWER_WITHIN)?;
-        Ok(serde_json::from_slice(&from_base64(&answer["kvs"][0]["value"])).ok())
-    }
-
-    /// The id of the lease that holds the leader's key, if any does.
-    fn leading_lease(&self, timeout: Duration) -> Result<Option<u64>, String> {
-        Ok(self.leader(timeout)?.map(|leader| leader.lease))
-    }
-
-    fn leader(&self, timeout: Duration) -> Result<Option<Leader>, String> {
+    fn leader(&self) -> Result<Option<Leader>, String> {
         let answer =
-            self.gateway.call("kv/range", &json!({ "key": to_base64(&self.leader_key) }), timeout)?;
+            self.gateway.call("kv/range", &json!({ "key": to_base64(&self.leader_key) }), ANSWER_WITHIN)?;
         Ok(answer["kvs"].get(0).map(|pair| {
             let value = String::from_utf8_lossy(&from_base64(&pair["value"])).into_owned();
             let launch = value.split_once(OF_LAUNCH).and_then(|(_, id)| id.parse().ok());
@@ -142,7 +122,7 @@ impl Etcd {
     }
 
     /// Makes `name` the leader, if `predecessor` still is, or there still is none.
-    fn claim(
+    fn take_the_lead(
         &self,
         name: &str,
         launch: Option<LaunchId>,
@@ -159,7 +139,7 @@ impl Etcd {
 
     /// The launch of the master that leads, if one does. It is zero for one that was started by hand.
     pub fn leading_launch(&self) -> Result<Option<LaunchId>, String> {
-        Ok(self.leader(ANSWER_WITHIN)?.map(|leader| leader.launch.unwrap_or_default()))
+        Ok(self.leader()?.map(|leader| leader.launch.unwrap_or_default()))
     }
 
     /// The comparison that holds while this lease has the leader's key.
@@ -176,4 +156,9 @@ impl Etcd {
 
 fn is_absent(key: &str) -> Value {
     json!({ "key": key, "target": "CREATE", "create_revision": "0" })
+}
+
+/// The comparison that holds while the key is as [`Etcd::value_of`] found it.
+fn has_value(key: &str, value: Option<&Value>) -> Value {
+    value.map_or_else(|| is_absent(key), |value| json!({ "key": key, "target": "VALUE", "value": value }))
 }

@@ -7,7 +7,7 @@ use serde_json::json;
 use super::{
     ANSWER_WITHIN, Etcd,
     gateway::{from_base64, to_base64},
-    is_absent,
+    has_value,
     lease::LEASE,
     runs::range_of,
 };
@@ -44,9 +44,7 @@ impl Owner {
 
 impl Etcd {
     pub fn owner(&self) -> Result<Option<Owner>, String> {
-        let answer =
-            self.gateway.call("kv/range", &json!({ "key": to_base64(&self.folder_key) }), ANSWER_WITHIN)?;
-        Ok(answer["kvs"].get(0).map(|pair| Owner::parse(&from_base64(&pair["value"]))))
+        Ok(self.value_of(&self.folder_key)?.map(|value| Owner::parse(&from_base64(&value))))
     }
 
     /// Whether a master leads for longer than the lease of a dead one would last.
@@ -66,19 +64,14 @@ impl Etcd {
     pub fn claim_for(&self, claimant: &Owner, unnoted: Option<&Owner>) -> Result<Option<Owner>, String> {
         let key = to_base64(&self.folder_key);
         loop {
-            let answer = self.gateway.call("kv/range", &json!({ "key": key }), ANSWER_WITHIN)?;
-            let value = answer["kvs"].get(0).map(|pair| &pair["value"]);
-            match value.map(|value| Owner::parse(&from_base64(value))).or(unnoted.cloned()) {
+            let value = self.value_of(&self.folder_key)?;
+            match value.as_ref().map(|value| Owner::parse(&from_base64(value))).or(unnoted.cloned()) {
                 Some(owner) if owner == *claimant => return Ok(None),
                 Some(owner) if !owner.is_same_folder(claimant) => return Ok(Some(owner)),
                 _ => {}
             }
-            let is_unchanged = value.map_or_else(
-                || is_absent(&key),
-                |value| json!({ "key": key, "target": "VALUE", "value": value }),
-            );
             let put = json!({ "request_put": { "key": key, "value": to_base64(claimant.note()) } });
-            if self.transact(&[is_unchanged], vec![put])? {
+            if self.transact(&[has_value(&key, value.as_ref())], vec![put])? {
                 return Ok(None);
             }
         }
@@ -90,7 +83,7 @@ impl Etcd {
         let answer = self.gateway.call("kv/range", &range_of(start), ANSWER_WITHIN)?;
         for pair in answer["kvs"].as_array().into_iter().flatten() {
             let key = String::from_utf8_lossy(&from_base64(&pair["key"])).into_owned();
-            if ![&self.leader_key, &self.folder_key, &self.masters_key].contains(&&key) {
+            if ![&self.leader_key, &self.folder_key, &self.launch_key, &self.masters_key].contains(&&key) {
                 let put =
                     json!({ "key": to_base64(key.replacen(start, &target, 1)), "value": pair["value"] });
                 self.gateway.call("kv/put", &put, ANSWER_WITHIN)?;
