@@ -2,7 +2,7 @@
 //!
 //! The kernel can end a child when its parent dies, but not that child's children, and torchrun gives each rank a
 //! session of its own. So the keeper adopts the command's orphans, and ends them when the command ends or `run`
-//! dies. If the keeper is the one that is killed, `run` adopts and ends them.
+//! dies. If the keeper is the one that is killed, `run` adopts and ends them. If both are, [the next `run`](super::leftovers) does.
 
 use std::{
     collections::BTreeSet,
@@ -32,6 +32,7 @@ use rustix::{
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
 use super::{
+    leftovers::Tag,
     pause::{Pause, hold_all_but_ranks},
     witness::Witness,
 };
@@ -124,13 +125,14 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub fn start(command: &[OsString], variables: Vec<(&str, String)>) -> Result<Self> {
+    pub fn start(command: &[OsString], variables: Vec<(&str, String)>, tag: Option<Tag>) -> Result<Self> {
         let id = host::random().to_string();
         let scripts_groups = children().chain([getpid()]).map(group_of).collect();
         set_child_subreaper(Some(getpid()))?;
         let mut keeper = Command::new(host::program()?);
         keeper.args([SUBCOMMAND, settings::FLAGS_ONLY, "--parent", &std::process::id().to_string()]);
         let (signals, permits) = (pipe_to(&mut keeper, "--signals")?, pipe_to(&mut keeper, "--permits")?);
+        tag.into_iter().for_each(|tag| tag.put_on(&mut keeper));
         // In a group of its own, so that it outlives a SIGKILL to ours.
         keeper
             .args(settings::words(&logging::flags())?)
@@ -354,10 +356,14 @@ fn children() -> impl Iterator<Item = Pid> {
     children_of(vec![getpid()])
 }
 
+pub fn processes() -> impl Iterator<Item = Pid> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
+}
+
 pub fn children_of(parents: Vec<Pid>) -> impl Iterator<Item = Pid> {
-    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let stat = fs::read(entry.path().join("stat")).ok()?;
+    processes().filter_map(move |pid| {
+        let stat = fs::read(format!("/proc/{}/stat", pid.as_raw_pid())).ok()?;
         // After the name, which may hold anything, come the state and the parent.
         let parent = String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?;
         parents.contains(&Pid::from_raw(parent)?).then_some(pid)

@@ -14,7 +14,7 @@
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | the settings of its nodes |
 //! | `room`, `store_warning` | the disk that its worker may need, which mirrors must leave, and the warning if they do not fit |
-//! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
+//! | `keeper`, `leftovers` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
 //! | `masters`, `operator`, `newcomers`, `leavers` | asking the masters, adding machines that join later, and removing broken ones |
 //! | `stall`, `wait` | ending a launch that cannot go on, or cannot begin |
@@ -32,6 +32,7 @@ mod job;
 pub mod keeper;
 mod last_launch;
 mod leavers;
+mod leftovers;
 mod manifest;
 mod masters;
 mod meeting;
@@ -132,7 +133,7 @@ impl Launch {
             joined_at = Some(Instant::now());
             let record = self.record_of(&start);
             is_being_named = start.was_unnamed && record.name().is_some();
-            if start.is_head {
+            if start.is_head || self.folder.waited_for().is_some() {
                 self.warn_of_lost_changes(&start);
             }
             self.folder.begin(
@@ -174,6 +175,10 @@ impl Launch {
         attendee.report_finished();
         attendee
             .leave(outcome.as_ref().map_or_else(|error| stage_after(error, is_dispensable), |_| Stage::Left));
+        if let Some(claimant) = claimant {
+            let goes_on = attendee.is_dismissed() && attendee.roll().end.is_none();
+            claimant.close(attendee.roll(), if goes_on { &[] } else { &left_out });
+        }
         if let Some(record) = recorded.filter(|record| record.may_go_on && attendee.ends_everywhere()) {
             // This only spares the next launch a doubt.
             _ = self.folder.record(&LastLaunch {
@@ -181,10 +186,6 @@ impl Launch {
                 is_being_named: is_being_named && !has_begun,
                 ..record
             });
-        }
-        if let Some(claimant) = claimant {
-            let goes_on = attendee.is_dismissed() && attendee.roll().end.is_none();
-            claimant.close(attendee.roll(), if goes_on { &[] } else { &left_out });
         }
         // The head's last word must reach the others.
         let deadline = Instant::now() + HEAD_ENDS_WITHIN;
@@ -218,7 +219,8 @@ impl Launch {
 
     /// Says so if this launch may train on samples that were dropped.
     fn warn_of_lost_changes(&self, start: &Start) {
-        let is_on_new_machines = self.members.is_some() && start.follows.is_empty();
+        let has_run = self.members.is_some() || self.folder.waited_for().is_some_and(|it| it != start.launch);
+        let is_on_new_machines = has_run && start.follows.is_empty();
         let keeps_changes = self.args.manifest.is_some() || self.args.has_etcd();
         if let Some(earlier) = self.folder.changed_job().filter(|it| it.id() != start.job.id) {
             logging::warning(&format!(

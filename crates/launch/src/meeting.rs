@@ -17,6 +17,7 @@ use reshuffle_shell::{
     security::Security,
 };
 use reshuffle_wire::access::Role;
+use twox_hash::XxHash64;
 
 use super::{
     Launch,
@@ -59,7 +60,7 @@ impl Launch {
             wait.go_on(&format!("the head's name, {}, to resolve", self.place.head))?;
             thread::sleep(LOOK_UP_EVERY);
         };
-        self.attend_at(head, self.listen_as_head(head)?)
+        self.attend_at(head, self.listen_as_head(head)?, None)
     }
 
     /// For while the head is silent. Its name may have moved, or its port have come free for this machine.
@@ -67,14 +68,19 @@ impl Launch {
         if let Some(head) = meeting.head.is_none().then(|| self.look_up_head()).flatten() {
             let listener = self.listen_as_head(head)?;
             if listener.is_some() || head != meeting.attendee.head() {
-                *meeting = self.attend_at(head, listener)?;
+                *meeting = self.attend_at(head, listener, meeting.attendee.last_heads_command())?;
             }
         }
         Ok(())
     }
 
-    fn attend_at(&self, mut head: SocketAddr, listener: Option<(Network, u16)>) -> Result<Meeting> {
-        let mut arrival = self.arrival(head.ip())?;
+    fn attend_at(
+        &self,
+        mut head: SocketAddr,
+        listener: Option<(Network, u16)>,
+        last_heads_command: Option<Vec<u64>>,
+    ) -> Result<Meeting> {
+        let mut arrival = Arrival { last_heads_command, ..self.arrival(head.ip())? };
         let share = self.offer_a_share(&mut arrival)?;
         arrival.reads_the_store =
             share.is_some() && arrival.settings.automatic_senders > 0 && self.reads_the_store();
@@ -222,6 +228,8 @@ impl Launch {
             reads_the_store: false,
             room: Room::default(),
             waited_for: self.folder.waited_for(),
+            command: args.command.iter().map(|word| XxHash64::oneshot(0, word.as_encoded_bytes())).collect(),
+            last_heads_command: None,
             may_be_a_spare: !self.place.machines.is_fixed(),
         })
     }

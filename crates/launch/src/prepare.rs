@@ -216,8 +216,8 @@ impl Launch {
         loop {
             match meeting.attendee.next() {
                 Some(FromHead::Start(start)) => return Ok(Some(*start)),
-                Some(FromHead::Spare(launch)) => {
-                    launch.into_iter().for_each(|launch| self.folder.note_waiting_for(launch));
+                Some(FromHead::Spare(vigil)) => {
+                    vigil.launch.into_iter().for_each(|launch| self.folder.note_waiting_for(launch));
                     if !std::mem::replace(&mut is_a_spare, true) {
                         logging::notice(
                             "all places in the launch are still held, so this machine is a spare; it takes that of a \

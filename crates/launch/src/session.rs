@@ -28,6 +28,7 @@ use super::{
     fence::{self, CLAIM_IS_LOST, Fence, Permit, rules::Standing},
     inherited,
     keeper::{Keeper, Signals},
+    leftovers::Tag,
     nodes,
     operator::{Look, Lookout, Situation},
     rendezvous::{
@@ -41,8 +42,11 @@ use super::{
 
 /// How long a command that we stop has before it is killed. torchrun gives its ranks 30 s.
 pub const STOP_WITHIN: Duration = Duration::from_secs(40);
-/// How long a machine that nobody depends on waits for a silent head before it goes.
+/// How long a machine whose command has failed waits for a silent head before it goes.
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+/// A head that has not heard of a success would give the place to a spare, or leave that waiting. This outlasts any cut
+/// that the machine keeps its place over.
+const TELL_OF_SUCCESS_WITHIN: Duration = Duration::from_secs(35);
 /// With no head, how long the masters must know of no command that runs. Workers take a while to restart, or to move
 /// to another master.
 const ALL_ENDED_AFTER: Duration = Duration::from_secs(15);
@@ -76,6 +80,7 @@ pub struct Session<'a> {
     is_displaced: bool,
     /// What the command's ranks have been told.
     published: Losses,
+    publishing: Option<JoinHandle<Option<Losses>>>,
     stalls: Stalls,
     fence: Option<Fence>,
     /// With the address of torchrun's store. The head has none, since it keeps its place.
@@ -144,6 +149,7 @@ impl<'a> Session<'a> {
             is_leaving: false,
             is_displaced: false,
             published: Losses::default(),
+            publishing: None,
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
             agent_guard: None,
@@ -236,7 +242,11 @@ impl<'a> Session<'a> {
         if self.start.was_unnamed && self.record.name().is_some() {
             _ = self.launch.folder.record(&self.record);
         }
-        let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
+        let mut keeper = Keeper::start(
+            &self.launch.args.command,
+            self.variables()?,
+            Tag::of(&self.launch.folder.path).ok(),
+        )?;
         self.obey_the_fence(&mut keeper);
         self.agent_guard =
             self.launch.place.torch_rendezvous.as_ref().filter(|_| !self.start.is_head).map(|it| {
@@ -265,8 +275,13 @@ impl<'a> Session<'a> {
             }
             Err(error) => {
                 self.attendee.report(stage_after(&error, self.is_dispensable()));
-                self.stop_command(keeper)?;
-                Err(error)
+                let code = self.stop_command(keeper)?;
+                if self.was_signalled() {
+                    logging::warning(&format!("{error:#}"));
+                    Ok(code)
+                } else {
+                    Err(error)
+                }
             }
         };
         if let Some(path) = self.report_path() {
@@ -355,13 +370,7 @@ impl<'a> Session<'a> {
         self.situation.roll.clone_from(self.attendee.roll());
         // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
-        let losses = &self.situation.roll.losses;
-        if *losses != self.published
-            && self.launch.evicts()
-            && self.launch.folder.publish_losses(losses).is_ok()
-        {
-            self.published.clone_from(losses);
-        }
+        self.publish_losses();
         let may_move =
             self.start.is_head && self.launch.args.interface.is_none() && !self.address.is_loopback();
         if let Some(address) = self.situation.roll.head_address.filter(|it| may_move && *it != self.address) {
@@ -375,6 +384,18 @@ impl<'a> Session<'a> {
         let verdict = self.stalls.verdict(self.attendee.now(), &look, &self.situation);
         self.take_look(look);
         verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
+    }
+
+    /// On a thread, since the machine must be able to leave while its disk hangs.
+    fn publish_losses(&mut self) {
+        if let Some(Ok(Some(losses))) = self.publishing.take_if(|it| it.is_finished()).map(JoinHandle::join) {
+            self.published = losses;
+        }
+        if self.publishing.is_none() && self.situation.roll.losses != self.published && self.launch.evicts() {
+            let (launch, losses) = (self.launch.clone(), self.situation.roll.losses.clone());
+            let publish = move || launch.folder.publish_losses(&losses).is_ok().then_some(losses);
+            self.publishing = Some(Signals::kept_from_threads(|| reshuffle_threads::spawn(publish)));
+        }
     }
 
     fn check_the_claim(&mut self) -> Result<()> {
@@ -533,8 +554,8 @@ impl<'a> Session<'a> {
     }
 
     /// When all machines are stopped, our signal may come just after the head has left. The command then gets as long
-    /// to save as if the signal had come first.
-    fn stop_command(&mut self, mut keeper: Keeper) -> Result<()> {
+    /// to save as if the signal had come first. Returns its exit code.
+    fn stop_command(&mut self, mut keeper: Keeper) -> Result<u8> {
         if keeper.paused_at().is_some() || self.is_displaced {
             keeper.kill()
         } else {
@@ -542,7 +563,10 @@ impl<'a> Session<'a> {
             keeper.free_the_agent();
         }
         let (began, mut patience) = (Instant::now(), STOP_WITHIN);
-        while keeper.exit_code(self.nodes.nodes().map(|node| node.pid))?.is_none() {
+        loop {
+            if let Some(code) = keeper.exit_code(self.nodes.nodes().map(|node| node.pid))? {
+                return Ok(code);
+            }
             self.attendee.next();
             if self.signals.pending().any(|signal| signal.is_to_stop()) {
                 self.signalled_at = Some(self.attendee.now());
@@ -552,7 +576,6 @@ impl<'a> Session<'a> {
                 keeper.kill();
             }
         }
-        Ok(())
     }
 
     fn finish_as(&mut self, stage: Stage) {
@@ -612,8 +635,11 @@ impl<'a> Session<'a> {
         if self.attendee.is_dismissed() {
             return false;
         }
-        if code != 0 || self.start.needs_the_head && !has_nodes {
+        if code != 0 {
             return silence < LEAVE_WITHIN;
+        }
+        if self.start.needs_the_head && !has_nodes {
+            return silence < TELL_OF_SUCCESS_WITHIN;
         }
         let patience = match has_nodes && !self.have_all_ended {
             true => self.launch.longest_silence().max(ALL_ENDED_AFTER),

@@ -51,6 +51,7 @@ use self::{
 };
 use super::{
     LaunchFlags,
+    leftovers::Tag,
     place::Place,
     rendezvous::protocol::{LastLaunch, Losses, Released, Rival, Start, Vote},
     wait::Wait,
@@ -97,6 +98,8 @@ impl MachineFolder {
             Some(own) => Claims { own, unnamed: claim },
             None => Claims { own: claim.expect("the numbers never run out"), unnamed: None },
         };
+        let held = claims.unnamed.iter().chain([&claims.own]);
+        held.filter_map(|it| Tag::of(&it.path).ok()).for_each(Tag::kill_leftovers);
         let (path, contents) =
             (claims.own.path.clone(), claims.unnamed.as_ref().unwrap_or(&claims.own).contents.clone());
         let socket = path.join(format!("{:012x}.sock", host::random() >> 16));

@@ -23,6 +23,7 @@ use super::{
     caller::{Answers, Caller},
     protocol::{
         Arrival, FromHead, Job, NodeKind, Predecessor, Preparation, Roles, Settings, Stage, Start, ToHead,
+        Vigil,
     },
     running::{Participant, Patience, Running},
     shares::Shares,
@@ -42,6 +43,7 @@ pub struct Head {
     clock: AwakeClock,
     settings: Settings,
     marks: JobMarks,
+    command: Vec<u64>,
     last_call: Duration,
     note_on_count: String,
     patience: Patience,
@@ -68,6 +70,7 @@ impl Head {
             clock: AwakeClock::default(),
             settings: own.settings.clone(),
             marks: own.marks.clone(),
+            command: own.command.clone(),
             last_call,
             note_on_count: note_on_count.into(),
             patience,
@@ -106,6 +109,9 @@ impl Head {
                     "a head with this machine's settings, {theirs}; it has {ours}, so give each job its own --port"
                 );
                 answers.push((link, FromHead::Wait(line)));
+            } else if self.has_an_old_command(&caller.arrival) {
+                let line = "the job has been launched with another command since this spare was started; run the new line here";
+                answers.push((link, FromHead::Abort(line.into())));
             } else {
                 fitting.push((link, caller));
             }
@@ -126,6 +132,15 @@ impl Head {
             self.phase = Phase::Closed(now);
         }
         last_word.unwrap_or(answers)
+    }
+
+    /// Whether this head's command has changed in what a spare had in common with an earlier head. Other words are the
+    /// machine's own, such as its rank.
+    fn has_an_old_command(&self, Arrival { command, last_heads_command, .. }: &Arrival) -> bool {
+        last_heads_command.as_ref().filter(|it| it.len() == command.len()).is_some_and(|last| {
+            self.command.len() != last.len()
+                || (0..last.len()).any(|at| command[at] == last[at] && self.command[at] != last[at])
+        })
     }
 
     /// Each machine may have much to say, and so may one that waits for its place. Any other must call again.
@@ -342,7 +357,9 @@ impl Head {
         let is_full = chosen.len() == self.settings.machines.max;
         for (link, arrival, has_a_free_rank) in left_over {
             let answer = match arrival.rank.filter(|_| !has_a_free_rank) {
-                _ if is_full && arrival.may_be_a_spare => FromHead::Spare(None),
+                _ if is_full && arrival.may_be_a_spare => {
+                    FromHead::Spare(Vigil { launch: None, command: self.command.clone() })
+                }
                 Some(rank) => FromHead::Wait(format!("rank {rank} to be free; another machine has it")),
                 None => FromHead::Wait("a place; all have been taken".into()),
             };

@@ -6,7 +6,7 @@
 //! | module | knows |
 //! |---|---|
 //! | `protocol` | the messages |
-//! | `attendee` | a machine's link to the head |
+//! | `attendee`, `head_link` | a machine's link to the head |
 //! | `head`, `caller` | gathering the machines until the launch can start |
 //! | `assignment` | which machine gets which worker's name and which other nodes |
 //! | `fit`, `automatic` | which machines have room for automatic senders, and which of those the launch must begin without |
@@ -21,6 +21,7 @@ mod awake;
 mod caller;
 mod fit;
 mod head;
+mod head_link;
 pub mod protocol;
 mod running;
 mod shares;

@@ -83,9 +83,8 @@ pub enum FromHead {
     /// Completes "waiting for ...".
     Wait(String),
     /// The launch is elastic and has the most machines that it may. This one may wait for a place however long that
-    /// takes. Answered by [`Stage::Spare`], and followed by [`Self::Over`] if the launch succeeds without it. Names the
-    /// launch once that has started.
-    Spare(Option<LaunchId>),
+    /// takes. Answered by [`Stage::Spare`], and followed by [`Self::Over`] if the launch succeeds without it.
+    Spare(Vigil),
     /// All machines have come. Answered by [`Stage::Prepared`] from those that read the corpus, and else by
     /// [`Stage::Ready`].
     Prepare(Preparation),
@@ -104,6 +103,15 @@ pub enum FromHead {
     StartOver,
     /// This head is not that of the machine's launch, and its own launch does not take that one's place.
     Stranger,
+}
+
+/// What a spare waits for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Vigil {
+    /// Absent until that has started.
+    pub launch: Option<LaunchId>,
+    /// The head's [command](Arrival::command).
+    pub command: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -187,6 +195,10 @@ pub struct Arrival {
     pub may_be_a_spare: bool,
     /// The last launch in which the machine was a spare, unless it has been in one since.
     pub waited_for: Option<LaunchId>,
+    /// A hash of each word of its command.
+    pub command: Vec<u64>,
+    /// That of the last head to tell this very `run` that it is a spare.
+    pub last_heads_command: Option<Vec<u64>>,
 }
 
 /// A launch of the job in another of a machine's folders, which ran beside the last one.

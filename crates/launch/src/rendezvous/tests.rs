@@ -13,13 +13,13 @@ use reshuffle_wire::{
 
 use super::{
     protocol::{
-        Arrival, FromHead, Job, LastLaunch, NodeKind, Outsiders, Settings, Stage, Start, ToHead, Vote,
+        Arrival, FromHead, Job, LastLaunch, NodeKind, Outsiders, Settings, Stage, Start, ToHead, Vigil, Vote,
     },
     *,
 };
 
 const JOB: Job = Job { id: JobId([1; 16]), scheme: SchemeKind::Ring };
-const SPARE: FromHead = FromHead::Spare(None);
+const SPARE: FromHead = FromHead::Spare(Vigil { launch: None, command: Vec::new() });
 const LAST_CALL: Duration = Duration::from_secs(30);
 
 /// Machine 0 is the head, and knows its own name as a loopback address.
@@ -34,6 +34,8 @@ fn arrival(number: u64, machines: &str) -> Arrival {
         reads_the_store: false,
         room: Default::default(),
         waited_for: None,
+        command: Vec::new(),
+        last_heads_command: None,
         may_be_a_spare: machines.contains(':'),
         host: format!("host{number}"),
         rank: None,

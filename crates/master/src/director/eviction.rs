@@ -198,7 +198,8 @@ impl Director {
             })
     }
 
-    /// The members that have been silent for too long, or why they must stay.
+    /// The members that have been silent for too long, or why they must stay. Only the trainers' word evicts one that
+    /// `is_exempt`.
     pub fn members_to_evict(
         &self,
         now: Time,
@@ -209,7 +210,8 @@ impl Director {
         let is_due = |name: &str, slot| {
             self.eviction.is_overdue(now, slot) || group.as_ref().is_some_and(|group| !group.contains(name))
         };
-        let overdue = self.members().filter(|(name, slot)| is_due(name, slot) && !is_exempt(name));
+        let overdue =
+            self.members().filter(|(name, slot)| is_due(name, slot) && (group.is_some() || !is_exempt(name)));
         let are_early = overdue.clone().any(|(_, slot)| !self.eviction.is_overdue(now, slot));
         let overdue: Vec<_> = overdue.map(|(name, _)| name.clone()).collect();
         // Nothing is known of a member's disk until it has come and looked. If it never comes, it will be overdue too.

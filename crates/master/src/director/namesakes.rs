@@ -134,11 +134,11 @@ impl Director {
     /// The first has answered since the second came. Heartbeats would not prove that it lives, as a dead
     /// process's can arrive late.
     ///
-    /// One that has served the job may be the real one, so it is not made to exit.
+    /// One that has served the job, or that a launch has given the name, may be the real one, so it is not made to exit.
     pub(super) fn refuse_challenger(&mut self, now: Time, link: LinkId, name: &str, out: &mut Outbox) {
         let Some(applicant) = self.challengers.get(&link) else { return };
         let Some(slot) = self.workers.get_mut(name).filter(|_| applicant.name == name) else { return };
-        if applicant.info.holder.record.is_none() {
+        if applicant.info.holder.record.is_none() && applicant.info.launch.is_none() {
             let line = format!("a worker named {name} is already running; give this one another --name");
             return self.answer_and_close(now, link, Order::Refused(line), out);
         }

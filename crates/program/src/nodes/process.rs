@@ -5,6 +5,8 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
@@ -14,6 +16,9 @@ use serde::Serialize;
 
 use super::NodeSettings;
 use crate::{REFUSED, host, logging};
+
+/// A process that sleeps in the kernel, as on a disk that hangs, does not die even of SIGKILL.
+const DIES_WITHIN: Duration = Duration::from_secs(30);
 
 /// A node's entry in `cluster.json`.
 #[derive(Clone, Debug, Serialize)]
@@ -83,11 +88,18 @@ impl Process {
     pub fn kill(&mut self) {
         _ = self.child.kill();
     }
+
+    pub fn is_running(&mut self) -> bool {
+        matches!(self.child.try_wait(), Ok(None))
+    }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
-        _ = self.child.wait();
+        let deadline = Instant::now() + DIES_WITHIN;
+        while self.is_running() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 }

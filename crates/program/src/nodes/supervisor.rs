@@ -31,6 +31,8 @@ pub enum Restarts {
 #[derive(Default)]
 pub struct Supervisor {
     nodes: Vec<Node>,
+    /// Those that were stopped, until they have ended.
+    dying: Vec<Process>,
 }
 
 struct Node {
@@ -61,6 +63,7 @@ impl Supervisor {
     /// Restarts the nodes that are due. Returns a line for each that has ended since the last call, and fails with the
     /// line of one that will not run.
     pub fn tend(&mut self) -> Result<Vec<String>> {
+        self.dying.retain_mut(Process::is_running);
         self.nodes.iter_mut().filter_map(|node| node.tend().transpose()).collect()
     }
 
@@ -74,16 +77,23 @@ impl Supervisor {
         }
     }
 
+    /// Kills the nodes of this role, and does not wait for them.
     pub fn stop(&mut self, role: Role) {
-        self.nodes.retain(|node| node.settings.role() != role);
+        for node in self.nodes.extract_if(.., |node| node.settings.role() == role) {
+            if let State::Started { mut process, .. } = node.state {
+                process.kill();
+                self.dying.push(*process);
+            }
+        }
     }
 
-    /// All nodes but those that wait for their restart.
+    /// All nodes that have a process.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeEntry> {
-        self.nodes.iter().filter_map(|node| match &node.state {
-            State::Started { process, .. } => Some(&process.description),
+        let started = self.nodes.iter().filter_map(|node| match &node.state {
+            State::Started { process, .. } => Some(&**process),
             State::Down { .. } => None,
-        })
+        });
+        started.chain(&self.dying).map(|process| &process.description)
     }
 }
 

@@ -11,7 +11,7 @@ use super::{Participant, Running};
 use crate::rendezvous::{
     PLACE_WAS_TAKEN, SILENT_AFTER, assignment,
     caller::Caller,
-    protocol::{Arrival, FromHead, NodeKind, Outsiders, Roles, Stage, Start},
+    protocol::{Arrival, FromHead, NodeKind, Outsiders, Roles, Stage, Start, Vigil},
 };
 
 /// A machine keeps its place over a cut or a pause that is shorter than this.
@@ -69,7 +69,11 @@ impl Running {
         // A machine that comes once a command has ended is meant for the next launch.
         let is_a_spare =
             caller.is_a_spare() || caller.arrival.may_be_a_spare && self.is_full() && !self.is_ending();
-        Some(if is_a_spare { FromHead::Spare(Some(self.id())) } else { FromHead::Wait(awaited.into()) })
+        Some(if is_a_spare {
+            FromHead::Spare(Vigil { launch: Some(self.id()), command: self.head().command.clone() })
+        } else {
+            FromHead::Wait(awaited.into())
+        })
     }
 
     fn was_removed(&self, arrival: &Arrival) -> bool {

@@ -72,6 +72,7 @@ pub struct Participant {
     incarnation: u64,
     host: String,
     rank: Option<u32>,
+    command: Vec<u64>,
     /// The machine does not know the head as loopback, so the head's address is no guess.
     knows_the_head: bool,
     start: Start,
@@ -98,6 +99,7 @@ impl Participant {
             incarnation: arrival.incarnation,
             host: arrival.host.clone(),
             rank: arrival.rank,
+            command: arrival.command.clone(),
             knows_the_head: !arrival.head_address.is_loopback(),
             start,
             has_nodes: false,
