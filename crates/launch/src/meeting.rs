@@ -230,7 +230,11 @@ impl Launch {
         job.grid = job.grid.canonical();
         let [name, job] =
             [words(&args.job_name), words(&job)].map(|it| it.expect("these flags hold no paths"));
-        let corpus = vec!["--corpus".into(), args.location().to_string()];
+        let mut corpus = vec!["--corpus".into(), args.location().to_string()];
+        // A machine with only a worker opens neither, and would train on whatever the head was given.
+        let manifest = args.manifest.as_ref().map(|it| it.absolute().unwrap_or_else(|_| it.clone()));
+        corpus.extend(manifest.map(|place| format!("--manifest={place}")));
+        corpus.extend(args.corpus().view.map(|name| format!("--view={name}")));
         // `--rate` caps what senders send, and not what they pull from the store.
         let is_automatic =
             args.senders == SenderCount::Auto && args.location().is_in_stores() && args.job.rate.is_none();

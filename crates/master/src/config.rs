@@ -82,6 +82,8 @@ pub struct Expected {
     pub corpus: Option<[u8; 32]>,
     /// The digests that the same files had under earlier versions' rules. A job that has begun keeps its own.
     pub earlier_corpora: Vec<[u8; 32]>,
+    /// How the digests begin of the manifests that indexing has set aside from `--manifest`. Their jobs go on too.
+    pub replaced_corpora: Vec<[u8; 8]>,
 }
 
 impl Expected {
@@ -115,8 +117,9 @@ impl Expected {
     ) -> Option<String> {
         let mut request = self.request.clone();
         request.origin.name = ours.cloned();
-        let is_our_corpus =
-            self.corpus.is_none_or(|it| it == found.corpus) || self.earlier_corpora.contains(&found.corpus);
+        let is_our_corpus = self.corpus.is_none_or(|it| it == found.corpus)
+            || self.earlier_corpora.contains(&found.corpus)
+            || self.replaced_corpora.iter().any(|start| found.corpus.starts_with(start));
         let samples = if is_our_corpus { Samples::Same } else { Samples::Unexplained };
         let JobKey { seed, scheme, spare, grid, .. } = *found;
         Some(match request.judge_record(theirs, found, samples) {

@@ -90,7 +90,7 @@ pub fn started_anew(
         grid.schedule = order.schedule;
     }
     if decided.spec.order_id() != spec.order_id() {
-        decided.frontier = Some(spec.epoch_offset());
+        decided.frontier = Some(decided.first_unreleased().max(spec.epoch_offset()));
     }
     let [old, new] = [&decided.spec, &spec].map(|it| (it.order_id(), it.additions(), it.schedule()));
     if old != new {

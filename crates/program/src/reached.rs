@@ -21,24 +21,37 @@ const BETWEEN_READS: Duration = Duration::from_millis(30);
 pub struct Reached {
     manifest: ManifestPlace,
     extension: String,
+    /// All orders of a job share its additions. This is the extension of the note of its plain order.
+    of_the_job: String,
 }
 
 impl Reached {
     /// The job's note. Each name and order has its own.
     pub fn of(manifest: &ManifestPlace, job: Option<&JobName>, spec: &JobSpec) -> Self {
-        Self::of_order(manifest, job, spec.order_id())
+        let of_the_job = Self::of_order(manifest, job, spec.id()).extension;
+        Self { of_the_job, ..Self::of_order(manifest, job, spec.order_id()) }
     }
 
     pub fn of_order(manifest: &ManifestPlace, job: Option<&JobName>, order: JobId) -> Self {
         let name = filed_as(job).map_or("", JobName::as_str);
         let id = blake3::Hasher::new().update(&order.0).update(name.as_bytes()).finalize();
-        Self { manifest: manifest.clone(), extension: format!("{STEM}{:.16}", id.to_hex()) }
+        let extension = format!("{STEM}{:.16}", id.to_hex());
+        Self { manifest: manifest.clone(), of_the_job: extension.clone(), extension }
+    }
+
+    fn named(&self, extension: String) -> Self {
+        Self { extension, ..self.clone() }
+    }
+
+    /// The note that all other orders than the plain one raise too, since no order knows the others' names.
+    fn of_other_orders(&self) -> Self {
+        self.named(format!("{}-orders", self.of_the_job))
     }
 
     /// The note for a place that is not shown to be the job's. [`Self::read`] counts it, since the place may be right.
     /// [`Self::exists`] does not, since it may be wrong.
     pub fn away_from_home(&self) -> Self {
-        Self { manifest: self.manifest.clone(), extension: format!("{}-away", self.extension) }
+        self.named(format!("{}-away", self.extension))
     }
 
     pub fn file(&self) -> ManifestPlace {
@@ -58,12 +71,17 @@ impl Reached {
         })
     }
 
-    /// The epoch after the highest that is known to have been released.
+    /// The epoch after the highest that is known to have been released, in any order.
     pub fn read(&self) -> Result<Epoch> {
-        let (places, away) = (self.manifest.through_links(), self.away_from_home());
-        places
-            .iter()
-            .try_fold(0, |most, it| Ok(self.read_at(it)?.max(away.read_at(it)?).unwrap_or(0).max(most)))
+        let mut notes = vec![self.clone(), self.away_from_home(), self.of_other_orders()];
+        notes.extend((self.extension != self.of_the_job).then(|| self.named(self.of_the_job.clone())));
+        let mut most = 0;
+        for place in self.manifest.through_links() {
+            for note in &notes {
+                most = most.max(note.read_at(&place)?.unwrap_or(0));
+            }
+        }
+        Ok(most)
     }
 
     fn read_at(&self, manifest: &ManifestPlace) -> Result<Option<Epoch>> {
@@ -80,6 +98,9 @@ impl Reached {
 
     /// Writes the note beside each link on the way too, since a link may be pointed at another copy.
     pub fn raise_to(&self, epoch: Epoch) -> Result<()> {
+        if !self.extension.starts_with(&self.of_the_job) {
+            self.of_other_orders().raise_to(epoch)?;
+        }
         let raise = |manifest: &ManifestPlace| match self.read_at(manifest)? >= Some(epoch) {
             true => Ok(()),
             false => manifest.beside(&self.extension).replace(format!("{epoch}\n").as_bytes()),

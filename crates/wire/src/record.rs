@@ -58,7 +58,7 @@ pub struct Decisions {
     pub release: Option<Release>,
     /// The release was made before its slices were whole, as every trainer had asked.
     pub is_early: bool,
-    /// The epoch after the highest that a job with readers has released in its present order. Absent if that is the one
+    /// The epoch after the highest that a job with readers has released in any order. Absent if that is the one
     /// after its last release, as it is until the job goes back or changes its order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub frontier: Option<Epoch>,
@@ -98,7 +98,7 @@ impl Decisions {
         Self { release: Some(release), is_early, frontier, ..self }
     }
 
-    /// No epoch from this one on has been released in the job's present order, so no checkpoint lies within one.
+    /// No epoch from this one on has been released in any of the job's orders, so no checkpoint lies within one.
     pub fn first_unreleased(&self) -> Epoch {
         let after_the_last = self.release.as_ref().map(|release| release.epoch.saturating_add(1));
         self.frontier.or(after_the_last).unwrap_or(self.spec.epoch_offset())

@@ -4,7 +4,8 @@
 use std::{thread, time::Duration};
 
 use anyhow::{Result, bail};
-use reshuffle_program::{pinning::ManifestPlace, views::ViewName};
+use reshuffle_master::Expected;
+use reshuffle_program::{indexing::was_left_by_an_old_node, pinning::ManifestPlace, views::ViewName};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -29,4 +30,18 @@ pub fn require(place: &ManifestPlace, view: Option<&ViewName>, keeps_trying: boo
         }
         thread::sleep(LOOK_EVERY);
     }
+}
+
+/// Holds every record to this manifest or its view, be it from the master's folder, etcd or a worker.
+pub fn insist_on(place: &ManifestPlace, view: Option<&ViewName>, expected: &mut Expected) -> Result<()> {
+    let Some(given) = place.viewed_as(view).find()?.filter(|it| !was_left_by_an_old_node(it)) else {
+        return Ok(());
+    };
+    expected.corpus = Some(given.digest());
+    for name in place.through_links().iter().filter(|_| view.is_none()) {
+        let endings = name.endings_beside("")?.into_iter().flatten();
+        let starts = endings.filter_map(|it| u64::from_str_radix(it.trim_start_matches('.'), 16).ok());
+        expected.replaced_corpora.extend(starts.map(u64::to_be_bytes));
+    }
+    Ok(())
 }

@@ -84,11 +84,19 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     let is_supervised = args.corpus.is_supervised();
     let recorded = saved.as_ref().map(|it| it.logbook.corpus.clone()).unwrap_or_default();
     // A place that this master's record has is not mistyped. The job waits for it only when it must read the changes.
-    let is_recorded = |place: &ManifestPlace| record.is_some() && recorded.pinned == place.to_string();
+    let view = args.corpus.view();
+    let is_recorded = |place: &ManifestPlace| {
+        record.is_some()
+            && recorded.pinned == place.to_string()
+            && view.is_none_or(|it| it.as_str() == recorded.view)
+    };
+    let mut expected = given.expected(&args.job, args.job_name.name().is_some());
     if let Some(place) = args.corpus.pinned()?.filter(|it| !is_supervised && !is_recorded(it)) {
-        network.reject_callers_during(|| {
-            given_manifest::require(&place, args.corpus.view(), args.keep_trying)
-        })??;
+        network.reject_callers_during(|| given_manifest::require(&place, view, args.keep_trying))??;
+        // A master that names no samples, only the manifest's place, may lead a job on any of its views.
+        if view.is_some() || args.corpus.location()?.is_some() {
+            network.reject_callers_during(|| given_manifest::insist_on(&place, view, &mut expected))??;
+        }
     }
     let mut corpus = args
         .corpus
@@ -102,7 +110,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         id: MasterId::default(),
         fresh_run: RunId::default(),
         job: args.job_name.name().or(record.and_then(|record| record.payload.name.as_ref())).cloned(),
-        expected: given.expected(&args.job, args.job_name.name().is_some()),
+        expected,
         members,
         launch: args.launch,
         link: Arc::new(move |spec| job.link(spec)),
