@@ -25,7 +25,9 @@ def test_a_machine_joins_no_head_with_another_manifest_or_view(
 ) -> None:
     view = make_view("clean", select=some_of(corpus))
     copy = ["--manifest", shutil.copy(tmp_path / "manifest", tmp_path / "copy")]
-    heads, others = {"no view": (view[:2], view), "no manifest": ([], view[:2]), "a copy": (copy, view[:2])}[slip]
+    heads, others = {"no view": (view[:2], view), "no manifest": ([], view[:2]), "a copy": (copy, view[:2])}[
+        slip
+    ]
     place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1"}
     site.start("a", *heads, command=["true"], NODE_RANK=0, **place)
     other = site.start("b", *others, "--launch-timeout", "4s", command=["true"], NODE_RANK=1, **place)
@@ -39,7 +41,18 @@ def test_a_blank_master_takes_no_record_of_other_samples_from_workers(
 ) -> None:
     view, given = make_view("clean", select=some_of(corpus)), ["--corpus", tmp_path / "corpus"]
     with closing(Nodes(tmp_path)) as nodes:
-        master = ["--dir", "m0", "--listen", nodes.address, "--workers", 1, "--job", "j", "--transport", "peers"]
+        master = [
+            "--dir",
+            "m0",
+            "--listen",
+            nodes.address,
+            "--workers",
+            1,
+            "--job",
+            "j",
+            "--transport",
+            "peers",
+        ]
         nodes.start("master", "m0", *master, *given, *view[:2])
         nodes.start("sender", "s0", "--master", nodes.address, "--job", "j", *given, *view[:2])
         nodes.start("worker", "w0", "--dir", "w0", "--master", nodes.address)
