@@ -101,9 +101,10 @@ test-schedulers: develop
 sweep:
 	cargo run --profile sweep -p reshuffle-sim -- sweep $(ARGS)
 
-# The exhaustive model of the ballot, further than `make test` takes it.
+# The exhaustive models of the ballot and the fence, and the simulation of a launch's head, further than `make test` takes them.
 model:
 	cargo test --profile sim -p reshuffle-agreement --test model -- --ignored --nocapture
+	cargo test --profile sim -p reshuffle-launch --lib -- --ignored --nocapture
 
 # With the fault run too: make planted-bugs ARGS='--fault-runs 3'
 planted-bugs: $(TOOLS_READY)

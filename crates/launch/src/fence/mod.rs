@@ -5,6 +5,8 @@
 //! commands start once all earlier permits have run out. See journal/one-claim-in-etcd.md.
 
 mod claimant;
+#[cfg(test)]
+mod model;
 pub mod rules;
 
 use std::{

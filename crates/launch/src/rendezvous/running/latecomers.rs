@@ -232,8 +232,9 @@ impl Running {
         if self.last_word(now).is_some() {
             return Err(NEXT_LAUNCH);
         }
-        self.machines.retain(|incarnation, it| !it.is_displaced || Some(*incarnation) != predecessor);
-        self.names.insert(worker.clone(), arrival.incarnation);
+        if let Some(former) = self.names.insert(worker.clone(), arrival.incarnation) {
+            self.machines.entry(former).and_modify(|it| it.has_its_name = false);
+        }
         let mut start = Start {
             machines: self.names.len(),
             rank: self.free_rank(arrival.rank.filter(|_| !is_elastic)),

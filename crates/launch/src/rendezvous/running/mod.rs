@@ -81,6 +81,7 @@ pub struct Participant {
     has_begun: bool,
     /// As in [`Caller::has_finished`].
     has_finished: bool,
+    has_its_name: bool,
     /// Another machine has its rank or its name, and it counts as one that has left.
     is_displaced: bool,
     /// [`Stage::Stopping`] and [`Stage::Stopped`] count as [`Stage::Running`], and are kept in `stop`.
@@ -105,6 +106,7 @@ impl Participant {
             has_nodes: false,
             has_begun: false,
             has_finished: false,
+            has_its_name: true,
             is_displaced: false,
             stage: Stage::Running,
             stop: None,
@@ -154,12 +156,8 @@ impl Running {
         self.outsiders = workers;
     }
 
-    fn has_its_name(&self, machine: &Participant) -> bool {
-        self.names[&machine.start.worker] == machine.incarnation
-    }
-
     fn holders(&self) -> impl Iterator<Item = &Participant> {
-        self.machines.values().filter(|it| self.has_its_name(it))
+        self.machines.values().filter(|it| it.has_its_name)
     }
 
     /// The machines whose fate is the launch's. Whatever befalls one that was evicted or removed, the others go on.
@@ -276,7 +274,7 @@ impl Running {
         }
         // One that has no name has finished, and leaves once the head is silent for seconds.
         let is_done = |it: &Participant| it.is_gone(now) || now >= it.heard_at + 2 * SILENT_AFTER;
-        self.machines.retain(|incarnation, it| self.names[&it.start.worker] == *incarnation || !is_done(it));
+        self.machines.retain(|_, it| it.has_its_name || !is_done(it));
         others
     }
 
