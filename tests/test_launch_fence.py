@@ -170,13 +170,23 @@ def test_torchruns_agent_runs_on_while_its_ranks_are_paused(site, etcd, tmp_path
     assert "(stopped)" not in agent.read_text()
 
 
-def test_only_the_launch_that_has_shrunk_waits_for_the_commands_of_the_last(site, corpus, etcd):
-    def waits(hosts, epoch):
+def test_only_a_launch_after_an_unclean_end_waits_for_the_commands_of_the_last(site, corpus, etcd):
+    def terminate(machines):
+        for machine in machines:
+            machine.process.terminate()
+        assert all(machine.exit_code() for machine in machines)
+
+    def lose_one(machines):
+        machines[1].cut_power()
+        terminate(machines[:1])
+
+    def waits(epoch, hosts, end):
         train(machines := site.launch(hosts, "--etcd", etcd.url), epoch, corpus)
-        finish(machines)
+        end(machines)
         return "to stand still" in machines[0].log.read_text()
 
-    assert [waits(hosts, epoch) for epoch, hosts in enumerate(["ab", "a", "a"])] == [False, True, False]
+    launches = [("abc", finish), ("ab", terminate), ("ab", lose_one), ("a", finish), ("a", finish)]
+    assert [waits(epoch, *launch) for epoch, launch in enumerate(launches)] == [False] * 3 + [True, False]
 
 
 @pytest.mark.usefixtures("corpus")

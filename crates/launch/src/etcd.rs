@@ -47,11 +47,11 @@ impl Launch {
                     former => would_lose_changes = former.is_some_and(|it| it.spec.has_changed_corpus()),
                 }
             }
-            let record = record.filter(|it| it.spec.id() == job.id);
+            // Another job that has the name is [waited for](Self::free_name) as such.
+            let of_another_job = record.take_if(|it| it.spec.id() != job.id).map(|it| it.roster.launch.id);
             let writer = record.as_ref().map(|it| it.roster.launch.id);
             let predecessor = Predecessor { claim, writer };
-            let unended =
-                predecessor.latest().filter(|_| rules::must_wait(predecessor.claim.as_ref(), writer));
+            let unended = predecessor.latest().filter(|&id| Some(id) != of_another_job && rules::must_wait(predecessor.claim.as_ref(), writer));
             if let Some(awaited) =
                 stranger.objection(self, etcd, unended.map(|id| (job.id, id)), is_strange)?
             {

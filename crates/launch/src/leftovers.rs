@@ -39,7 +39,9 @@ impl Tag {
     pub fn kill_leftovers(self) {
         let (tag, mut killed) = (format!(" {} ", self.0), BTreeSet::new());
         let is_tagged = |it: &Pid| {
-            fs::read_to_string(format!("/proc/{}/limits", it.as_raw_pid())).is_ok_and(|it| it.contains(&tag))
+            let folder = Path::new("/proc").join(it.as_raw_pid().to_string());
+            // A process that has ended has limits, and no program.
+            fs::read_to_string(folder.join("limits")).is_ok_and(|it| it.contains(&tag)) && folder.join("exe").read_link().is_ok()
         };
         // One may start another before it is killed.
         loop {

@@ -172,7 +172,9 @@ impl Launch {
         });
         let ended_at = Instant::now();
         let Meeting { mut attendee, head, .. } = meeting;
-        attendee.report_finished();
+        if outcome.is_ok() {
+            attendee.report_finished();
+        }
         attendee
             .leave(outcome.as_ref().map_or_else(|error| stage_after(error, is_dispensable), |_| Stage::Left));
         if let Some(claimant) = claimant {

@@ -275,8 +275,9 @@ impl<'a> Session<'a> {
             }
             Err(error) => {
                 self.attendee.report(stage_after(&error, self.is_dispensable()));
+                let signalled_before = self.signalled_at;
                 let code = self.stop_command(keeper)?;
-                if self.was_signalled() {
+                if self.signalled_at != signalled_before {
                     logging::warning(&format!("{error:#}"));
                     Ok(code)
                 } else {

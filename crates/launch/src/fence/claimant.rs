@@ -9,6 +9,7 @@ use reshuffle_wire::{claim::LaunchClaim, control::LaunchId};
 use super::{CLAIM_IS_LOST, rules};
 use crate::{
     Launch,
+    keeper::Signals,
     rendezvous::protocol::{End, NodeKind, Roll, Start},
 };
 
@@ -27,7 +28,7 @@ impl Claimant {
         }
         let machines = start.members.count().max(start.takes_over_from.unwrap_or(0));
         Ok(Some(Self {
-            etcd: launch.args.etcd_of(start.job.id)?,
+            etcd: Signals::kept_from_threads(|| launch.args.etcd_of(start.job.id))?,
             first: LaunchClaim { launch: start.launch, head: start.head, machines, ..LaunchClaim::default() },
             masters: start.masters.clone(),
         }))

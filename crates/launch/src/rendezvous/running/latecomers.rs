@@ -142,10 +142,12 @@ impl Running {
         rival: Option<u64>,
     ) -> Result<Option<&Participant>, &'static str> {
         let own_name = caller.arrival.last_launch_of(self.head().start.job.id).map(|it| &it.worker);
-        let holds = self
-            .holders()
-            .map(|it| (it, self.hold_of(now, it, caller)))
-            .filter(|(_, hold)| *hold != Hold::Firm);
+        // While there is room, a rank of its own is the user's word that a newcomer is no silent machine's replacement.
+        let is_an_addition = |it: &Participant| {
+            !self.is_full() && it.rank != caller.arrival.rank && own_name != Some(&it.start.worker)
+        };
+        let holds = self.holders().map(|it| (it, self.hold_of(now, it, caller)));
+        let holds = holds.filter(|(it, hold)| *hold == Hold::Over || *hold == Hold::InDoubt && !is_an_addition(it));
         // A machine that was lost long ago has been evicted, and the job waits for the last.
         match holds.max_by_key(|(it, _)| {
             (own_name == Some(&it.start.worker), rival == Some(it.incarnation), it.heard_at)
