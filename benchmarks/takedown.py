@@ -63,7 +63,7 @@ def measure(folder: Path, samples: int) -> None:
             for file in folder.glob("manifest.*take*"):
                 file.unlink()
             keys = write_list(folder / "keys", rng.sample(range(samples), count))
-            runs.append(run("takedown", "--manifest", manifest, "--keys", keys))
+            runs.append(run("takedown", "--no-wait", "--manifest", manifest, "--keys", keys))
         show(f"a takedown of {count} keys", [it[0] for it in runs], f", {max(it[1] for it in runs):.2f} GB")
         show("  the first sample of open", [seconds(lambda: first_sample(folder)) for _ in range(RUNS)])
         show("  and of a view", [seconds(lambda: first_sample(folder, "most")) for _ in range(RUNS)])

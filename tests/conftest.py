@@ -93,6 +93,14 @@ def _own_cache(tmp_path_factory):
 
 
 @pytest.fixture(scope="session", autouse=True)
+def _takedowns_do_not_wait():
+    """A job whose store answers hears of a takedown at once. The tests of the wait itself unset this."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("RESHUFFLE_NO_WAIT", "1")
+        yield
+
+
+@pytest.fixture(scope="session", autouse=True)
 def _changes_stay_on_disks():
     """Most jobs that a test changes have no `--manifest`. The tests of that very refusal unset this."""
     with pytest.MonkeyPatch.context() as monkeypatch:

@@ -7,7 +7,7 @@ use reshuffle_corpus::Location;
 use reshuffle_plan::{JobId, Membership};
 use reshuffle_program::{
     corpus::SelectionFlags,
-    flags::{self, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag, WorkerFlags},
+    flags::{self, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag, MovedFromFlag, WorkerFlags},
     pinning::ManifestPlace,
     security::SecurityFlags,
     units,
@@ -41,6 +41,8 @@ pub struct LaunchFlags {
     /// written if it has none [default: index the corpus]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     pub manifest: Option<ManifestPlace>,
+    #[command(flatten)]
+    pub moved_from: MovedFromFlag,
     /// A folder on a local disk, where the samples stay for the next launch [default: $TMPDIR/reshuffle-$UID]
     #[arg(long)]
     pub dir: Option<PathBuf>,

@@ -60,7 +60,7 @@ impl Master {
             term: self.council.led_in().or(record.map(|record| record.number.term)).unwrap_or_default(),
             home: record.and_then(|record| record.payload.home.clone()),
             indexing: (self.indexing)().filter(|_| self.spec().is_none() && self.settings_to_found.is_none()),
-            unread_takedowns: self.unread_takedowns().filter(|_| self.awaited_takedowns().is_none()),
+            unread_takedowns: self.unread_takedowns(now),
             has_etcd: self.council.has_etcd(),
             master_incarnation: Some(self.config.incarnation),
             leads: self.council.is_leading()

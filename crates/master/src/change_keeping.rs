@@ -22,11 +22,9 @@ pub struct Errand {
     pub spec: JobSpec,
     /// The files must first be given the changes that they lack.
     pub writes: bool,
-    /// No record is known to have this master's `--manifest`.
-    pub may_be_astray: bool,
     /// An earlier master must have left the job's note at this place, which is the record's.
     pub needs_a_note: bool,
-    /// The settings are a record's, and not only those with which a job would be founded.
+    /// The settings and the place are a record's, and not only those with which a job would be founded or moved.
     pub is_recorded: bool,
     /// The job takes in what they have beyond that.
     looks: bool,
@@ -43,10 +41,6 @@ pub struct ChangeKeeping {
     is_awaited: bool,
     last_look: Option<(Time, Errand)>,
     failure: Option<(Time, String)>,
-    /// This master's `--manifest`, or its lack of one, overrules the record's.
-    moves_the_home: bool,
-    /// This master has found a record that had no home or no release.
-    has_found_no_past: bool,
     /// The name and order of the first record that this master has built on.
     found: Option<(Option<JobName>, JobId)>,
 }
@@ -71,32 +65,15 @@ impl Master {
         self.council.current().filter(|it| it.is_committed).map(|it| &it.payload)
     }
 
-    /// Says that this master's `--manifest` is meant, even if the record has another.
-    pub fn move_the_home(&mut self) {
-        self.keeping.moves_the_home = true;
-    }
-
-    /// Whether no earlier master need have noted an epoch at the job's home.
-    pub fn may_be_first_at_home(&self) -> bool {
-        self.keeping.moves_the_home || self.keeping.has_found_no_past
-    }
-
     /// The job's name and order before this master gave it others, if it did. Earlier masters' notes are under those.
     pub fn job_as_found(&self) -> Option<&(Option<JobName>, JobId)> {
         self.keeping.found.as_ref()
     }
 
-    pub(crate) fn with_home(&mut self, decided: Decisions) -> Decisions {
+    pub(crate) fn note_the_job_as_found(&mut self) {
         if let Some(record) = self.council.latest().filter(|_| self.keeping.found.is_none()) {
             self.keeping.found = Some((record.payload.name.clone(), record.payload.spec.order_id()));
         }
-        self.keeping.has_found_no_past |=
-            self.council.latest().is_some() && (decided.home.is_none() || decided.release.is_none());
-        if decided.home.is_some() && !self.keeping.moves_the_home {
-            return decided;
-        }
-        let own = Some(&self.config.corpus.pinned).filter(|it| !it.is_empty());
-        Decisions { home: own.cloned(), ..decided }
     }
 
     /// What is to be done now. Its outcome must be given to [`Self::finish_errand`] before the next is asked for.
@@ -114,15 +91,13 @@ impl Master {
             return None;
         }
         let (name, spec) = (self.recorded_name().cloned(), spec.clone());
-        let may_be_astray = self.recorded_home() != Some(place);
-        let is_recorded = self.council.current().is_some();
+        let is_recorded = self.council.current().is_some() && self.home_to_leave().is_none();
         Some(Errand {
             place: place.into(),
             name,
             spec,
             writes,
-            may_be_astray,
-            needs_a_note: !may_be_astray && !self.may_be_first_at_home(),
+            needs_a_note: !self.may_be_first_at_home(),
             is_recorded,
             looks: mem::take(&mut self.keeping.wants_a_look),
         })
@@ -192,17 +167,6 @@ impl Master {
     fn place_of_changes(&self) -> Option<&str> {
         self.spec()?.grid.as_ref()?;
         self.place_of_the_manifest()
-    }
-
-    /// Where this master reads the job's changes and takedowns. With no `--manifest` it reads them at the record's place,
-    /// unless `run` or `up` has said that the job has none any more.
-    pub(crate) fn place_of_the_manifest(&self) -> Option<&str> {
-        let own = Some(self.config.corpus.pinned.as_str()).filter(|it| !it.is_empty());
-        own.or(self.recorded_home().filter(|_| !self.keeping.moves_the_home))
-    }
-
-    pub(crate) fn recorded_home(&self) -> Option<&str> {
-        self.council.latest()?.payload.home.as_deref()
     }
 
     /// Whether this master writes the job's changes beside a `--manifest`: its own, or else the record's.

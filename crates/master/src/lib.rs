@@ -12,6 +12,7 @@
 //! | [`identity`] | which job a command line means, also for `run` and `up` |
 //! | `admission`, `requests`, `launch` | what nodes, operators and `reshuffle run` ask of it |
 //! | `motions`, `roster` | what is put to a ballot |
+//! | `home` | where the job's manifest is |
 //! | `change_keeping` | when the change files are read and written |
 //! | `takedown_watch` | when the manifest's takedowns are looked for, and what waits for that |
 //! | `advice`, `turned_away` | how it stands, and what an operator can do |
@@ -26,6 +27,7 @@ mod config;
 mod council;
 mod courier;
 mod director;
+mod home;
 pub mod identity;
 mod launch;
 mod logbook;
@@ -57,6 +59,7 @@ use self::{
     change_keeping::ChangeKeeping,
     council::{Council, News},
     director::{Director, Movement},
+    home::Home,
     launch::LaunchNotes,
     motions::Purpose,
     requests::Request,
@@ -70,7 +73,7 @@ pub use self::{
     logbook::{Logbook, Saved},
     seals::Sealer,
     standby::Standby,
-    takedown_watch::{Look, LookFailure, LookStage, needs_readers},
+    takedown_watch::{LEASE, Look, LookFailure, needs_readers},
 };
 
 /// Deciding takes time in proportion to the workers, and so does the pause before the next time. So its share of a
@@ -96,6 +99,7 @@ pub struct Master {
     settings_to_found: Option<JobSpec>,
     /// Says how far that indexing has come.
     indexing: fn() -> Option<Indexing>,
+    home: Home,
     keeping: ChangeKeeping,
     watch: TakedownWatch,
     /// What the ballot under way is for, once it has a proposal.
@@ -135,6 +139,7 @@ impl Master {
             found.logbook.protocol != Some(version::NODES.version) || !config.sealer.could_have_made(record)
         });
         let mut master = Self {
+            home: Home::found_in(&found),
             council: Council::new(config.clone(), found.holder, ledger),
             director: Director::new(&config, found.logbook, now),
             config,
@@ -164,6 +169,7 @@ impl Master {
         }
         master.saved_epoch = master.director.logbook().found_epoch;
         master.exchange_news(now, &mut Outbox::default());
+        master.note_the_home();
         master.standing = master.work_out_standing(now);
         Ok(master)
     }
@@ -322,10 +328,12 @@ impl Master {
         let is_heartbeat_due = now >= self.heartbeat_at;
         self.standing = self.work_out_standing(now);
         self.director.announce_standing(self.standing.clone(), out);
+        self.council.hold_questions_after(self.last_question_past_takedowns(now));
         self.director.direct_the_job(now, &mut self.council, is_heartbeat_due, out);
         self.has_news |= self.director.take_need_for_another_turn();
         self.watch_for_takedowns(now, out);
         self.advance_ballot(now, out);
+        self.note_the_home();
         if is_heartbeat_due || self.has_quorum(now) {
             self.review_obstacle(now);
         }

@@ -375,6 +375,22 @@ impl CorpusFlags {
     }
 }
 
+#[derive(clap::Args, Serialize, Clone, Debug, Default)]
+pub struct MovedFromFlag {
+    /// The job's former --manifest, which has moved to the present one with the files beside it. Needed once
+    // Off, since a stale copy or an old script would otherwise cut the job off from its takedowns. Give it at the first
+    // start after a move. See journal/the-place-is-in-the-record.md.
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser(), requires = "manifest")]
+    #[serde(serialize_with = "text")]
+    pub moved_from: Option<ManifestPlace>,
+}
+
+impl MovedFromFlag {
+    pub fn place(&self) -> Result<Option<ManifestPlace>> {
+        Ok(self.moved_from.as_ref().map(ManifestPlace::absolute).transpose()?)
+    }
+}
+
 /// How many nodes of each kind to start on this machine.
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Nodes")]

@@ -69,7 +69,7 @@ pub struct Status {
     pub spec: Option<JobSpec>,
     pub link: LinkSettings,
     pub corpus: CorpusPaths,
-    /// Why the master cannot look for takedowns, while the job goes on without.
+    /// Why the master cannot look for takedowns, and whether the job still goes on without.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unread_takedowns: Option<String>,
     /// The `--manifest` that the record has. The master may have been given another.

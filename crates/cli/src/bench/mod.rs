@@ -72,7 +72,15 @@ pub fn measure(
     };
     free_space::check_for_slices(dir, known_bytes, nodes)?;
     let began = Instant::now();
-    let mut cluster = Cluster::start(dir, corpus, manifest.map(GivenManifest::ToRead), job, nodes, |_| ())?;
+    let mut cluster = Cluster::start(
+        dir,
+        corpus,
+        manifest.map(GivenManifest::ToRead),
+        &Default::default(),
+        job,
+        nodes,
+        |_| (),
+    )?;
     let up_s = began.elapsed().as_secs_f64();
     let is_fresh = cluster.status().is_some_and(|status| status.epoch.is_none());
     ensure!(

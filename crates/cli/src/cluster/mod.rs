@@ -26,7 +26,7 @@ use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_program::{
     advice::Adviser,
     corpus::CorpusSpec,
-    flags::{JobFlags, JobNameFlag, MetricsFlag, NodeFlags, Transport},
+    flags::{JobFlags, JobNameFlag, MetricsFlag, MovedFromFlag, NodeFlags, Transport},
     host, indexing,
     kept_changes::{self, KeptChanges},
     logging,
@@ -90,6 +90,7 @@ impl Cluster {
         dir: &Path,
         corpus: &CorpusSpec,
         given_manifest: Option<GivenManifest>,
+        moved_from: &MovedFromFlag,
         job: &JobFlags,
         nodes: &NodeFlags,
         once_masters_run: fn(&Self),
@@ -186,7 +187,7 @@ impl Cluster {
         if !host::ignores_signal(SIGHUP) {
             signal_hook::flag::register(SIGHUP, cluster.interrupted.clone())?;
         }
-        let corpus = NodeCorpus::supervised(corpus, cluster.folder.manifest(), home)?;
+        let corpus = NodeCorpus::supervised(corpus, cluster.folder.manifest(), home)?.moving(moved_from)?;
         // 0.1.0 kept the number only in `cluster.json`, which goes now.
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;

@@ -30,8 +30,7 @@ use reshuffle_wire::{
 use super::{
     added_source::{AddedFlags, refuse_classes_at_another_depth},
     corpus_keeping::{
-        need_for_a_place, own_place, place_that_lacks_changes, rule_out_a_missing_mount,
-        rule_out_a_stray_master, rule_out_a_twin,
+        need_for_a_place, own_place, place_that_lacks_changes, rule_out_a_missing_mount, rule_out_a_twin,
     },
 };
 use crate::run_argument::{RunArgument, Unconfirmed};
@@ -278,9 +277,7 @@ impl Args {
 
     /// Fails if only the job's own disks would have these settings, unless the operator accepts that.
     fn accept_the_keeping(&self, job: &Job, spec: &JobSpec) -> Result<(), String> {
-        let placed = rule_out_a_stray_master(&job.status, spec)
-            .and_then(|()| rule_out_a_missing_mount(&job.status, spec));
-        match placed.map_err(|error| format!("{error:#}")) {
+        match rule_out_a_missing_mount(&job.status, spec).map_err(|error| format!("{error:#}")) {
             Err(line) if self.accepts_disks_only(&job.status) => logging::warning(&line),
             outcome => outcome?,
         }

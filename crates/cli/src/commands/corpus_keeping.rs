@@ -1,7 +1,7 @@
 //! Whether machines that are all new would find a change of the corpus. It is confirmed only if they would.
 
 use std::{
-    fs, thread,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -54,20 +54,6 @@ pub fn need_for_a_place(status: &Status, spec: &JobSpec) -> Option<&'static str>
     }
 }
 
-/// Fails if the master has another `--manifest` than the record, and nothing there shows that the job's has moved.
-pub fn rule_out_a_stray_master(status: &Status, spec: &JobSpec) -> Result<()> {
-    let home = status.home.as_ref().filter(|&it| *it != status.corpus.pinned);
-    let Some((home, place)) = home.zip(own_place(status)) else { return Ok(()) };
-    let note = Reached::of(&place, status.job.as_ref(), spec);
-    ensure!(
-        is_one_file(home, &status.corpus.pinned) || note.exists()?,
-        "the master has --manifest {place}, while new machines would look for the job's changes beside {home}; restart \
-         it with that, and repeat this. If the manifest has moved, bring the files beside it along, or write 0 into {}",
-        note.file()
-    );
-    Ok(())
-}
-
 /// Fails if the job has run, but its own note is not beside the manifest. A copy of `up`'s folder may have noted nothing.
 pub fn rule_out_a_missing_mount(status: &Status, spec: &JobSpec) -> Result<()> {
     let has_noted = status.epoch.is_some() && !kept_changes::is_or_was_a_copy(&status.corpus);
@@ -82,10 +68,6 @@ pub fn rule_out_a_missing_mount(status: &Status, spec: &JobSpec) -> Result<()> {
         note.file()
     );
     Ok(())
-}
-
-fn is_one_file(path: &str, other: &str) -> bool {
-    fs::canonicalize(path).is_ok_and(|path| fs::canonicalize(other).is_ok_and(|other| path == other))
 }
 
 fn is_a_file_here(place: &ManifestPlace) -> bool {
@@ -110,7 +92,7 @@ pub fn rule_out_a_twin(status: &Status, spec: &JobSpec) -> Result<()> {
     ensure!(
         !kept.is_some_and(|it| it.has_other_additions_than(spec)),
         "the change files of {place} have an addition that this job lacked just now; repeat this, and if another \
-         job has the same name and settings, give this one its own copy of the manifest"
+         job has the same name and settings, give this one its own copy of the manifest and its takedowns, with --moved-from"
     );
     Ok(())
 }

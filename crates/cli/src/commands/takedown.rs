@@ -5,10 +5,13 @@ use std::{
     fs,
     io::{BufWriter, Write, stdout},
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Result, bail};
 use reshuffle_corpus::{CorpusError, KeyList, Manifest, manifest_cache, quoted};
+use reshuffle_master::LEASE;
 use reshuffle_plan::grid::SampleSet;
 use reshuffle_program::{
     job_corpus::JobManifests,
@@ -19,6 +22,9 @@ use reshuffle_program::{
 
 use crate::run_argument::Unconfirmed;
 
+/// A job that cannot reach the manifest goes by its last look for the [`LEASE`]. The second is for clocks that drift.
+const HEARD_WITHIN: Duration = LEASE.saturating_add(Duration::from_secs(1));
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The --manifest that jobs are given. The takedown is written beside it
@@ -27,14 +33,25 @@ pub struct Args {
     /// A file with one key a line, bare or as `reshuffle slice` prints it, or Parquet with a column `key`
     #[arg(long, value_name = "FILE")]
     keys: PathBuf,
+    /// Exit once the takedown is written, and not 31 s later. Running jobs may not have heard of it by then
+    // Saves the 31 s. Off, since a job whose store fails just then may still begin epochs with the samples. Turn it on
+    // where no job runs, or for all but the last of several takedowns. See journal/one-gate-with-a-lease.md.
+    #[arg(long)]
+    no_wait: bool,
 }
 
-pub fn run(Args { manifest: place, keys }: Args) -> Result<()> {
+pub fn run(Args { manifest: place, keys, no_wait }: Args) -> Result<()> {
     let mut list = KeyList::open("--keys", &keys)?;
     if matches!(&place, ManifestPlace::Path(path) if is_a_working_copy(path)) {
         bail!(Refused(format!(
             "{place} is only a copy, in the cache or in a job's folder, where no job looks for takedowns; give the \
              jobs' --manifest. A job that has none takes `reshuffle corpus RUN drop`"
+        )));
+    }
+    if let Some(first) = manifest_that_added(&place.to_string()) {
+        bail!(Refused(format!(
+            "{place} only lists what a job has added, and no job looks for takedowns beside it; give --manifest \
+             {first}. A sample that is not in that takes `reshuffle corpus RUN drop`"
         )));
     }
     let mut listed = HashMap::new();
@@ -49,6 +66,15 @@ pub fn run(Args { manifest: place, keys }: Args) -> Result<()> {
         true => error,
         false => Unconfirmed(format!("{error:#}")).into(),
     })?;
+    let seconds = HEARD_WITHIN.as_secs();
+    if no_wait {
+        logging::warning(&format!("running jobs may not have heard of it yet; all will have in {seconds} s"));
+    } else {
+        logging::notice(&format!(
+            "it is written; waiting {seconds} s, until every running job has heard of it"
+        ));
+        thread::sleep(HEARD_WITHIN);
+    }
     let earlier = samples.len() - new;
     let earlier = if earlier == 0 { String::new() } else { format!("; {earlier} were down already") };
     // The takedown is kept, whether or not that can be said.
@@ -90,6 +116,12 @@ fn is_a_working_copy(path: &Path) -> bool {
     fs::canonicalize(manifest_cache()).is_ok_and(|cache| path.starts_with(cache))
         || path.ends_with("manifest")
             && ["reshuffle.run", "worker/reshuffle.data"].into_iter().any(has_beside)
+}
+
+/// MANIFEST, if this is `MANIFEST.added-ID`.
+fn manifest_that_added(place: &str) -> Option<&str> {
+    let (first, id) = place.rsplit_once(".added-")?;
+    (id.len() == 16 && u64::from_str_radix(id, 16).is_ok()).then_some(first)
 }
 
 /// Each with the first line or row that has it. It stops at the cap, so that no list can fill the memory.

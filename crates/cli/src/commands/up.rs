@@ -4,7 +4,7 @@ use anyhow::Result;
 use reshuffle_corpus::Location;
 use reshuffle_program::{
     corpus::SelectionFlags,
-    flags::{self, JobFlags, NodeFlags},
+    flags::{self, JobFlags, MovedFromFlag, NodeFlags},
     logging,
     pinning::ManifestPlace,
     units::show_bytes,
@@ -23,6 +23,8 @@ pub struct Args {
     /// written if it has none
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
+    #[command(flatten)]
+    moved_from: MovedFromFlag,
     /// The job's folder: new, empty, or this job's own from an earlier run
     #[arg(long, value_name = "RUN")]
     dir: PathBuf,
@@ -38,6 +40,7 @@ pub fn run(args: Args) -> Result<()> {
         &args.dir,
         &corpus,
         args.manifest.as_ref().map(GivenManifest::Pinned),
+        &args.moved_from,
         &args.job,
         &args.nodes,
         Cluster::announce_when_blocked,

@@ -12,7 +12,7 @@ use reshuffle_wire::{
     record::{JobName, JobRecord, RecordLabel},
 };
 
-use super::Council;
+use super::{Council, remote::Serial};
 
 /// Each member is sent the whole list of dropped samples, and a master's unsent messages are bounded.
 const DROPPED_BYTES_FOR_ALL: usize = 1 << 30;
@@ -33,6 +33,8 @@ pub struct KnownChanges {
     has_only_takedowns: bool,
     /// Why no job can have all of them, if that is so.
     excess: Option<String>,
+    /// The record may lack a takedown that was confirmed before any later question of a worker's.
+    pub(super) last_answerable: Serial,
     /// What that was worked out for: the run, name and changes of the latest record. Absent if it is out of date.
     basis: Option<(RunId, Option<JobName>, u64)>,
 }
@@ -42,7 +44,8 @@ impl Council {
     pub fn take_kept_changes(&mut self, name: Option<JobName>, spec: JobSpec) -> Result<(), String> {
         if self.current().is_some_and(|it| it.payload.spec.is_same_job(&spec) && stands_against(it, &spec)) {
             return Err("the job record has added other samples than the change files beside --manifest; to go on \
-                        from the record, give a copy of the manifest, and to go on from the files, an empty --dir"
+                        from the record, give a copy of the manifest and its takedowns, with --moved-from, and to go on from the \
+                        files, an empty --dir"
                 .into());
         }
         self.changes.kept.retain(|it| it.0 != name || !it.1.is_same_job(&spec));
@@ -155,6 +158,12 @@ impl Council {
     /// The job's settings with every change that is known, if they lack any.
     pub fn complete_settings(&self) -> Option<&JobSpec> {
         self.changes.complete.as_ref()
+    }
+
+    /// Whether the current record has every change that is known.
+    pub fn has_committed_all_changes(&self) -> bool {
+        let is_the_latest = |it: &JobRecord| it.payload.spec.changes_mark() == self.changes_mark();
+        self.complete_settings().is_none() && self.current().is_some_and(is_the_latest)
     }
 
     /// What to tell an operator if those settings are impossible. No holder would take them, or read them back.

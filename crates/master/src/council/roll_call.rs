@@ -22,13 +22,24 @@ impl Council {
         }
     }
 
-    fn has_open_questions(&self) -> bool {
-        self.remotes.values().any(|remote| !remote.roll_call.questions.is_empty())
+    pub fn questions_so_far(&self) -> Serial {
+        self.last_question
+    }
+
+    /// Leaves later questions than this one unanswered for now.
+    pub fn hold_questions_after(&mut self, last: Serial) {
+        self.changes.last_answerable = last;
+    }
+
+    /// Whether a later question than this one is open.
+    pub fn has_questions_after(&self, last: Serial) -> bool {
+        last < self.last_question
+            && self.remotes.values().flat_map(|it| &it.roll_call.questions).any(|it| it.serial > last)
     }
 
     /// Calls each voter that has not been called since the last question, one call at a time.
     pub(super) fn call_the_roll(&mut self, out: &mut Outbox) {
-        if !self.has_open_questions() {
+        if !self.has_questions_after(0) {
             return;
         }
         let mut links = Vec::new();
@@ -42,12 +53,13 @@ impl Council {
         links.into_iter().for_each(|link| self.send(link, ToHolder::RollCall, out));
     }
 
-    /// The last question since which a warm quorum has replied, if any is open.
+    /// The last question that is not held, and since which a warm quorum has replied, if any is open.
     pub fn last_confirmed_question(&self) -> Option<Serial> {
-        self.has_open_questions().then_some(())?;
+        self.has_questions_after(0).then_some(())?;
         let mut remotes = Vec::from_iter(self.remotes.values().filter(|remote| remote.is_examined));
         remotes.sort_by_key(|remote| remote.roll_call.replied_after);
-        Some(self.last_of_a_warm_quorum(remotes.into_iter().rev())?.roll_call.replied_after)
+        let replied_after = self.last_of_a_warm_quorum(remotes.into_iter().rev())?.roll_call.replied_after;
+        Some(replied_after.min(self.changes.last_answerable))
     }
 
     /// The first of these with which, and those before it, the workers are a warm quorum.

@@ -41,6 +41,10 @@ impl Director {
         }
     }
 
+    pub fn set_pinned(&mut self, place: String) {
+        self.log.corpus.pinned = place;
+    }
+
     /// All but the job's identity, and whether this master leads.
     pub fn status(&self, now: Time, waiting_for: String) -> Status {
         let mut status = self.log.status(&self.state, self.term);

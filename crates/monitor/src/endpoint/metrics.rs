@@ -110,6 +110,8 @@ impl Page {
                 next.sent,
             );
             self.gauge("blocked", "1 while the job waits for somebody to act", next.blocked.is_some().into());
+            let is_unread = status.unread_takedowns.is_some();
+            self.gauge("unread_takedowns", "1 while the master cannot read the takedowns", is_unread.into());
         }
         if let Some(rate) = status.link.bits_per_second {
             self.gauge("link_cap_bytes_per_second", "The cap on the shared link", rate as f64 / 8.0);

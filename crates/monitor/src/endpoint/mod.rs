@@ -99,8 +99,12 @@ impl Monitor {
                 Follower { has_master: false, .. } => Err("no master answers"),
                 _ => Ok("ok"),
             },
-            LoopState::Running(Snapshot { vitals: Some(Vitals::Leader(status)), .. }) if !status.leads => {
-                Ok("ok, not leading")
+            LoopState::Running(Snapshot { vitals: Some(Vitals::Leader(status)), .. }) => {
+                let blocked = status.next.as_ref().and_then(|next| next.blocked.as_ref());
+                match &status.unread_takedowns {
+                    Some(problem) if blocked.is_some() => Err(problem),
+                    _ => Ok(if status.leads { "ok" } else { "ok, not leading" }),
+                }
             }
             LoopState::Running(_) => Ok("ok"),
         }

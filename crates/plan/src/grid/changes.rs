@@ -62,6 +62,17 @@ impl TakenDrops {
         has_grown
     }
 
+    /// Whether each sample that those drop is dropped here too.
+    pub fn has_all_of(&self, other: &Self) -> bool {
+        let covers = |ours: &[SampleSet], theirs: &[SampleSet]| {
+            let ours = SampleSet::union(ours);
+            theirs.iter().flat_map(|it| it.iter()).all(|&id| ours.has(id))
+        };
+        let of = |digest| self.added.iter().find(|it| it.0 == digest).map_or(&[][..], |it| &it.1);
+        covers(&self.first, &other.first)
+            && other.added.iter().all(|(digest, theirs)| covers(of(*digest), theirs))
+    }
+
     /// By the ids that the samples have in a job with these settings.
     pub fn in_job(&self, spec: &JobSpec) -> Vec<SampleSet> {
         let added = || spec.grid.iter().flat_map(GridSpec::added);

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::{
     corpus::{CorpusSpec, SelectionFlags},
-    flags::{self, JobNameFlag, MetricsFlag},
+    flags::{self, JobNameFlag, MetricsFlag, MovedFromFlag},
     host::path_text,
     pinning::ManifestPlace,
     security::SecurityFlags,
@@ -72,6 +72,8 @@ pub struct NodeCorpus {
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     #[serde(serialize_with = "text")]
     manifest: Option<ManifestPlace>,
+    #[command(flatten)]
+    pub moved_from: MovedFromFlag,
     /// That --manifest is the job's own copy: of this one, or of none that the user gave. `run` and `up` give this
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser(), hide = true)]
     #[allow(clippy::option_option, reason = "clap's way to say that the value may be left out")]
@@ -92,8 +94,13 @@ impl NodeCorpus {
             selection: corpus.selection_flags()?,
             senders: SendersFlag::default(),
             manifest: Some(ManifestPlace::Path(path_text(&copy)?.into())),
+            moved_from: MovedFromFlag::default(),
             copy_of: Some(given),
         })
+    }
+
+    pub fn moving(self, flag: &MovedFromFlag) -> Result<Self> {
+        Ok(Self { moved_from: MovedFromFlag { moved_from: flag.place()? }, ..self })
     }
 
     /// Only a master can do without.

@@ -28,8 +28,6 @@ pub struct ChangeKeeper {
 struct Outcome {
     errand: Errand,
     kept: Result<Option<JobSpec>, String>,
-    /// The job has noted epochs beside this master's manifest, so that is no mistake.
-    is_at_home: bool,
 }
 
 impl ChangeKeeper {
@@ -38,7 +36,7 @@ impl ChangeKeeper {
         let (epochs, span) = (EpochKeeper::start(paths.clone()), tracing::Span::current());
         reshuffle_threads::spawn(move || {
             let _span = span.enter();
-            let (mut logged, mut is_at_home, mut files) = (None, false, HashMap::new());
+            let (mut logged, mut files) = (None, HashMap::new());
             for errand in to_do {
                 let name = errand.name.as_ref();
                 let may_write = kept_changes::copy_mark_of(&paths).is_none();
@@ -46,7 +44,7 @@ impl ChangeKeeper {
                     Ok(place) => place,
                     Err(error) => {
                         let kept = log_once(Err(error), &mut logged);
-                        _ = done.send(Outcome { errand, kept, is_at_home });
+                        _ = done.send(Outcome { errand, kept });
                         continue;
                     }
                 };
@@ -64,12 +62,7 @@ impl ChangeKeeper {
                     tracing::warn!("machines that are all new will need --new-job: {error:#}");
                 }
                 let seen = outcome.and_then(|it| kept_changes::as_seen_from(&paths, &errand.spec, it));
-                let outcome = log_once(seen, &mut logged);
-                is_at_home = is_at_home
-                    || errand.may_be_astray
-                        && outcome.is_ok()
-                        && Reached::of(&place, name, &errand.spec).exists().unwrap_or(false);
-                _ = done.send(Outcome { errand, kept: outcome, is_at_home });
+                _ = done.send(Outcome { errand, kept: log_once(seen, &mut logged) });
             }
         });
         Self { epochs, errands, outcomes, is_busy: false }
@@ -82,10 +75,7 @@ impl ChangeKeeper {
             self.epochs.follow(job, master);
         }
         let was_busy = self.is_busy;
-        if let Ok(Outcome { errand, kept, is_at_home }) = self.outcomes.try_recv() {
-            if is_at_home {
-                master.move_the_home();
-            }
+        if let Ok(Outcome { errand, kept }) = self.outcomes.try_recv() {
             self.is_busy = false;
             self.epochs.was_unnamed |= errand.name.is_none();
             master.finish_errand(now, errand, kept, out);

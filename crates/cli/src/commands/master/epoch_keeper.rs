@@ -17,8 +17,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 pub struct EpochKeeper {
     paths: CorpusPaths,
     notes: Sender<Note>,
-    /// The notes for this master's `--manifest`, if the record has another. Either place may be out of reach.
-    notes_away: Sender<Note>,
     /// The serial of the last release that it has seen, whether the job had a name, and its order seed and epoch offset.
     seen: (u64, bool, Option<(u64, Epoch)>),
     /// The record's place when it last looked.
@@ -55,19 +53,9 @@ impl Note {
 
 impl EpochKeeper {
     pub fn start(paths: CorpusPaths) -> Self {
-        let start_a_writer = || {
-            let (notes, to_write) = mpsc::channel();
-            reshuffle_threads::spawn(move || write_all(&to_write));
-            notes
-        };
-        Self {
-            paths,
-            notes: start_a_writer(),
-            notes_away: start_a_writer(),
-            seen: (0, false, None),
-            home: None,
-            was_unnamed: false,
-        }
+        let (notes, to_write) = mpsc::channel();
+        reshuffle_threads::spawn(move || write_all(&to_write));
+        Self { paths, notes, seen: (0, false, None), home: None, was_unnamed: false }
     }
 
     pub fn follow(&mut self, job: &Decisions, master: &Master) {
@@ -83,17 +71,8 @@ impl EpochKeeper {
             && copy_mark_of(&self.paths).is_none()
             && let Some(place) = job.home.as_deref().and_then(ManifestPlace::recorded_as)
         {
-            let former_at = |place: &ManifestPlace| {
-                (self.was_unnamed && name.is_some()).then(|| Reached::of(place, None, &job.spec))
-            };
-            if job.home.as_ref() != Some(&self.paths.pinned)
-                && let Some(given) = ManifestPlace::pinned_in(&self.paths)
-            {
-                let (own, former) =
-                    (Reached::of(&given, name, &job.spec).away_from_home(), former_at(&given));
-                _ = self.notes_away.send(Note { place: given, own, former, epoch, proofs: None });
-            }
-            let (own, former) = (Reached::of(&place, name, &job.spec), former_at(&place));
+            let own = Reached::of(&place, name, &job.spec);
+            let former = (self.was_unnamed && name.is_some()).then(|| Reached::of(&place, None, &job.spec));
             // A URL means the same on every machine.
             let needs_proof = matches!(place, ManifestPlace::Path(_)) && !master.may_be_first_at_home();
             let as_found =

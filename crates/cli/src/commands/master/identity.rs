@@ -80,16 +80,11 @@ impl clap::Args for GivenFlags {
     }
 }
 
-/// The paths that a master was `given`, with those that it lacks from the record. Under `run` and `up`, a line with no
-/// `--manifest` has none.
-pub fn completed(given: &CorpusPaths, recorded: &CorpusPaths, is_supervised: bool) -> CorpusPaths {
-    let mut paths = if given.location.is_empty() { recorded } else { given }.clone();
-    paths.pinned.clone_from(if given.pinned.is_empty() && !is_supervised {
-        &recorded.pinned
-    } else {
-        &given.pinned
-    });
-    paths
+/// The paths that a master was `given`, or if it has no `--corpus` those of its logbook. Only its own line gives it a
+/// `--manifest`, since the logbook may be older than the job's record.
+pub fn completed(given: &CorpusPaths, recorded: &CorpusPaths) -> CorpusPaths {
+    let paths = if given.location.is_empty() { recorded } else { given };
+    CorpusPaths { pinned: given.pinned.clone(), ..paths.clone() }
 }
 
 /// The corpus on a master's command line.

@@ -98,7 +98,7 @@ impl Machine for Running<'_> {
         }
         self.looks.deliver(now, &mut self.master);
         poll_at = poll_at.min(self.master.poll(now, out));
-        self.looks.begin_those_due(now, &mut self.master);
+        self.looks.begin_if_due(now, &mut self.master);
         if self.keeper.follow(now, &mut self.master, out) {
             poll_at = poll_at.min(now + LOOK_AT_THREADS_EVERY);
         }

@@ -4,6 +4,7 @@ mod founding;
 mod given_manifest;
 mod identity;
 mod machine;
+mod moves;
 mod takedown_looks;
 
 use std::{
@@ -26,6 +27,7 @@ use reshuffle_program::{
     kept_changes::{ChangedJobs, KeptChanges},
     nodes::MasterSettings,
     pinning::ManifestPlace,
+    takedowns::are_said_to_be_none,
 };
 use reshuffle_shell::{
     Network,
@@ -45,6 +47,7 @@ use self::{
     founding::Indexer,
     identity::{GivenCorpus, GivenFlags, completed},
     machine::Running,
+    moves::Move,
     takedown_looks::TakedownLooks,
 };
 use super::node;
@@ -115,7 +118,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     let has_readers =
         args.job.grid.key().is_some() || record.is_some_and(|it| it.payload.spec.grid.is_some());
     config.corpus.pinned = args.corpus.pinned()?.map(|it| it.to_string()).unwrap_or_default();
-    let paths = &completed(&config.corpus, &recorded, is_supervised);
+    let paths = &completed(&config.corpus, &recorded);
     let mut changed = ChangedJobs::default();
     if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
         let read =
@@ -139,6 +142,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         corpus,
         knows_its_job: false,
         is_supervised,
+        moved_from: args.corpus.moved_from.place()?,
     };
     if let Some(saved) = saved.as_ref().filter(|_| record.is_some()) {
         node.check(saved)?;
@@ -179,6 +183,7 @@ struct MasterNode {
     /// The master's corpus has been held against a record.
     knows_its_job: bool,
     is_supervised: bool,
+    moved_from: Option<ManifestPlace>,
     indexer: Indexer,
     advice: Advice,
 }
@@ -217,7 +222,7 @@ impl MasterNode {
         let mut config = MasterConfig {
             id: MasterId(host::random() as u32),
             fresh_run: RunId(u128::from(host::random()) << 64 | u128::from(host::random())),
-            corpus: completed(&self.config.corpus, &found.logbook.corpus, self.is_supervised),
+            corpus: completed(&self.config.corpus, &found.logbook.corpus),
             ..self.config.clone()
         };
         config.corpus.etcd_name.clone_from(&self.config.corpus.etcd_name);
@@ -225,14 +230,17 @@ impl MasterNode {
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
         let keeper = ChangeKeeper::start(config.corpus.clone());
         let waker = network.waker();
-        let looks = TakedownLooks::start(config.corpus.manifest.clone(), move || _ = waker.wake());
+        let moving = Move::new(self.moved_from.clone());
+        let looks = TakedownLooks::new(config.corpus.manifest.clone(), moving, move || _ = waker.wake());
         let ledger = Box::new(LedgerThread::start(storage, network.waker()));
         let mut master = match Master::new(config, Some(found), ledger, network.now()) {
             Ok(master) => master,
             Err(exit) => return exit,
         };
         master.report_indexing_by(reshuffle_program::progress::latest_indexing);
-        // A line of `run` or `up` is the one that new machines are given.
+        if are_said_to_be_none() {
+            master.expect_no_takedowns();
+        }
         if self.is_supervised {
             master.note_supervision();
         }

@@ -1,191 +1,114 @@
-//! Runs a master's looks for takedowns. Urgent and routine ones each have a thread, so that neither waits for the other.
+//! Runs a master's looks for takedowns. Each has a thread, so that one which hangs holds up no other.
 
 use std::{
-    slice,
     sync::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, Sender},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use reshuffle_corpus::{CorpusError, Manifest};
-use reshuffle_master::{Look, LookFailure, LookStage, Master};
+use reshuffle_master::{Look, LookFailure, Master};
 use reshuffle_node::Time;
-use reshuffle_plan::grid::{Addition, SampleSet, TakenDrops};
-use reshuffle_program::{
-    pinning::{Lookout, ManifestPlace},
-    takedowns::{NONE_VARIABLE, Takedowns, are_said_to_be_none, is_listed_among_takedowns},
-};
+use reshuffle_plan::grid::{Addition, TakenDrops};
+use reshuffle_program::{pinning::ManifestPlace, takedowns::Takedowns};
+use rustix::time::{ClockId, clock_gettime};
 
-/// Only a full reading notices files that have gone, or a gap among them.
-const READ_ALL_EVERY: Duration = Duration::from_secs(60);
+use super::moves::Move;
 
-type Outcome = Result<TakenDrops, LookFailure>;
+pub type Outcome = Result<TakenDrops, LookFailure>;
 
 pub struct TakedownLooks {
-    urgent: Sender<Look>,
-    routine: Sender<Look>,
-    reports: Receiver<(Look, Report)>,
+    shared: Arc<Shared>,
+    report: Sender<(Look, Outcome)>,
+    reports: Receiver<(Look, Outcome)>,
 }
 
-enum Report {
-    Stage(LookStage),
-    End(Outcome),
+struct Shared {
+    own_manifest: String,
+    moving: Move,
+    wake: Box<dyn Fn() + Send + Sync>,
+    /// What the last look has read, unless another has taken that up.
+    idle: Mutex<Option<Reading>>,
+    /// A search takes a pass over the manifest, so only one runs at a time.
+    search: Mutex<()>,
+}
+
+struct Reading {
+    of: (String, [u8; 32], Vec<Addition>),
+    takedowns: Takedowns,
+    /// The job's drops, by the version of the takedowns that gave them.
+    drops: Option<(u64, TakenDrops)>,
 }
 
 impl TakedownLooks {
-    /// `own_manifest` is where this master may have the job's manifest or view. `wake` is called after each report.
-    pub fn start(own_manifest: String, wake: impl Fn() + Clone + Send + 'static) -> Self {
-        let (shared, (report, reports)) =
-            (Arc::new(Shared { own_manifest, ..Shared::default() }), mpsc::channel());
-        let start_a_thread = || {
-            let (looks, to_do) = mpsc::channel::<Look>();
-            let (shared, report, wake, span) =
-                (shared.clone(), report.clone(), wake.clone(), tracing::Span::current());
-            reshuffle_threads::spawn(move || {
-                let (_span, mut lookout) = (span.enter(), Lookout::default());
-                for mut look in to_do {
-                    let place = ManifestPlace::recorded_as(&look.place);
-                    look.original = place.map(|it| Takedowns::beside(&it).manifest().to_string());
-                    let tell = |outcome| {
-                        _ = report.send((look.clone(), outcome));
-                        wake();
-                    };
-                    let outcome = shared.look(&look, &mut lookout, &|stage| tell(Report::Stage(stage)));
-                    tell(Report::End(outcome.or_else(|failure| excuse_a_former_place(&look, failure))));
-                }
-            });
-            looks
-        };
-        Self { urgent: start_a_thread(), routine: start_a_thread(), reports }
+    /// `own_manifest` is where this master may have the job's manifest or view. `wake` is called after each look.
+    pub fn new(own_manifest: String, moving: Move, wake: impl Fn() + Send + Sync + 'static) -> Self {
+        let (idle, search, (report, reports)) = (Mutex::default(), Mutex::default(), mpsc::channel());
+        let shared = Arc::new(Shared { own_manifest, moving, wake: Box::new(wake), idle, search });
+        Self { shared, report, reports }
     }
 
     pub fn deliver(&self, now: Time, master: &mut Master) {
-        for (look, report) in self.reports.try_iter() {
-            match report {
-                Report::Stage(stage) => master.note_stage_of(&look, stage),
-                Report::End(outcome) => master.finish_look(now, look, outcome),
-            }
+        master.note_suspension(suspended_since_boot());
+        for (look, outcome) in self.reports.try_iter() {
+            master.finish_look(now, look, outcome);
         }
     }
 
-    pub fn begin_those_due(&self, now: Time, master: &mut Master) {
-        while let Some(look) = master.next_look(now) {
-            _ = if look.is_urgent { &self.urgent } else { &self.routine }.send(look);
-        }
-    }
-}
-
-#[derive(Default)]
-struct Shared {
-    own_manifest: String,
-    /// The lock is held throughout a reading.
-    files: Mutex<Option<(String, Takedowns)>>,
-    last: Mutex<Option<Reading>>,
-}
-
-#[derive(Clone)]
-struct Reading {
-    of: (String, [u8; 32], Vec<Addition>),
-    at: Instant,
-    version: u64,
-    next_files: Vec<ManifestPlace>,
-    next_witnesses: Vec<ManifestPlace>,
-    next_number_to_list: Option<usize>,
-    outcome: Outcome,
-}
-
-impl Reading {
-    /// Whether the denial of the next file means, as it did at this reading, that there is none.
-    fn explains_a_denial(&self, manifest: &ManifestPlace, lookout: &mut Lookout) -> bool {
-        if let Some(next) = self.next_number_to_list {
-            return matches!(is_listed_among_takedowns(manifest, next), Ok(Some(false)));
-        }
-        // S3 denies a missing object to keys that may not list. It then denies the witness too, and serves the manifest.
-        lookout.finds_any(&self.next_witnesses).is_err_and(|it| it.is_denied())
-            && lookout.finds_any(slice::from_ref(manifest)).is_ok_and(|is_there| is_there)
+    pub fn begin_if_due(&self, now: Time, master: &mut Master) {
+        let Some(mut look) = master.next_look(now) else { return };
+        let (shared, report, span) = (self.shared.clone(), self.report.clone(), tracing::Span::current());
+        reshuffle_threads::spawn(move || {
+            let outcome = span.in_scope(|| shared.look(&mut look));
+            _ = report.send((look, outcome));
+            (shared.wake)();
+        });
     }
 }
 
 impl Shared {
-    /// As long as nothing is new, it takes one request.
-    fn look(&self, look: &Look, lookout: &mut Lookout, tell: &dyn Fn(LookStage)) -> Outcome {
-        let place = ManifestPlace::recorded_as(&look.place)
-            .ok_or_else(|| LookFailure::Unreachable("it is no path or URL; give --manifest".into()))?;
-        let last = self.last_for(look);
-        let next_files =
-            last.as_ref().map_or_else(|| Takedowns::beside(&place).next_files(), |it| it.next_files.clone());
-        match (lookout.finds_any(&next_files), &last) {
-            (Ok(true), _) => tell(LookStage::Reading),
-            // A mount point has no takedowns, and must not be given any.
-            (Ok(false), _) if matches!(place, ManifestPlace::Path(_)) && place.is_shown_absent() => {
-                return Err(LookFailure::Unreachable("there is no manifest; mount its share".into()));
-            }
-            (Ok(false), Some(Reading { at, outcome: Ok(drops), .. }))
-                if look.is_urgent || at.elapsed() < READ_ALL_EVERY =>
-            {
-                return Ok(drops.clone());
-            }
-            // The full proof takes many requests, which are left to the routine looks.
-            (Err(error), Some(last))
-                if error.is_denied() && !look.is_thorough && last.explains_a_denial(&place, lookout) =>
-            {
-                return last.outcome.clone();
-            }
-            (Err(error), _) if !error.is_denied() => return Err(LookFailure::Unreachable(error.to_string())),
-            _ => {}
+    fn look(&self, look: &mut Look) -> Outcome {
+        let parse = |place: &str| {
+            ManifestPlace::recorded_as(place)
+                .ok_or_else(|| LookFailure::Unusable(format!("{place} is no path or URL; give --manifest")))
+        };
+        let (place, home) = (parse(&look.place)?, look.leaves.as_deref().map(parse).transpose()?);
+        home.iter().try_for_each(|home| self.moving.check_the_line(home, &place))?;
+        let of = (look.place.clone(), look.corpus, look.additions.clone());
+        let idle = locked(&self.idle).take().filter(|it| it.of == of);
+        let mut reading =
+            idle.unwrap_or_else(|| Reading { of, takedowns: Takedowns::beside(&place), drops: None });
+        look.original = Some(reading.takedowns.manifest().to_string());
+        let outcome = self.read(&mut reading, &place, look);
+        // A look that failed beside a long search must not displace what that has found.
+        if reading.drops.is_some() || locked(&self.idle).is_none() {
+            *locked(&self.idle) = Some(reading);
         }
-        self.read(look, &place, tell)
-    }
-
-    fn last_for(&self, look: &Look) -> Option<Reading> {
-        locked(&self.last)
-            .clone()
-            .filter(|it| it.of == (look.place.clone(), look.corpus, look.additions.clone()))
-    }
-
-    fn read(&self, look: &Look, place: &ManifestPlace, tell: &dyn Fn(LookStage)) -> Outcome {
-        let mut files = locked(&self.files);
-        files.take_if(|it| it.0 != look.place);
-        // The other thread may just have read them.
-        let last = self.last_for(look);
-        let takedowns = &mut files.get_or_insert_with(|| (look.place.clone(), Takedowns::beside(place))).1;
-        let outcome =
-            takedowns.catch_up().and_then(|()| match last.filter(|it| it.version == takedowns.version()) {
-                Some(Reading { outcome: Ok(drops), .. }) => Ok(drops),
-                _ => {
-                    tell(LookStage::Searching);
-                    let first = self.drops_of_first(takedowns, place, look.corpus)?;
-                    takedowns.with_added(first, self.own_manifest.as_ref(), &look.additions)
-                }
-            });
-        let outcome = outcome.map_err(|error| match error.is_transient() || error.is_denied() {
-            true => LookFailure::Unreachable(error.to_string()),
-            false => LookFailure::Unusable(error.to_string()),
-        });
-        *locked(&self.last) = Some(Reading {
-            of: (look.place.clone(), look.corpus, look.additions.clone()),
-            at: Instant::now(),
-            version: takedowns.version(),
-            next_files: takedowns.next_files(),
-            next_witnesses: takedowns.next_witnesses(),
-            next_number_to_list: takedowns.next_number_to_list(),
-            outcome: outcome.clone(),
-        });
-        outcome
-    }
-
-    fn drops_of_first(
-        &self,
-        takedowns: &Takedowns,
-        place: &ManifestPlace,
-        corpus: [u8; 32],
-    ) -> Result<Vec<SampleSet>, CorpusError> {
-        if let Some(drops) = takedowns.drops_as_written(corpus) {
-            return Ok(drops);
+        let drops = outcome?;
+        if let Some(home) = home {
+            self.moving
+                .check_the_takedowns(&home, &place, &drops, |former| self.drops(former, &place, look))?;
         }
-        let own = Manifest::open(self.own_manifest.as_ref()).ok().filter(|it| it.digest() == corpus);
+        Ok(drops)
+    }
+
+    fn read(&self, reading: &mut Reading, place: &ManifestPlace, look: &Look) -> Outcome {
+        reading.takedowns.catch_up().map_err(|error| failure_of(&error))?;
+        let version = reading.takedowns.version();
+        let drops = match reading.drops.take().filter(|it| it.0 == version) {
+            Some((_, drops)) => drops,
+            None => self.drops(&reading.takedowns, place, look)?,
+        };
+        Ok(reading.drops.insert((version, drops)).1.clone())
+    }
+
+    /// What these takedowns drop from the job, whose manifest is at `place` if this master has no copy.
+    fn drops(&self, takedowns: &Takedowns, place: &ManifestPlace, look: &Look) -> Outcome {
+        let is_busy =
+            |_| LookFailure::Unreachable("the manifest is still being searched for their samples".into());
+        let _alone = self.search.try_lock().map_err(is_busy)?;
         let missing = || {
             CorpusError::unusable(
                 "the job's own manifest or view".into(),
@@ -193,26 +116,31 @@ impl Shared {
                 "restart the master with the job's --corpus, --manifest and --view",
             )
         };
-        takedowns.drops(&own.or_else(|| place.find_beside(corpus)).ok_or_else(missing)?)
+        let search = || {
+            let own = Manifest::open(self.own_manifest.as_ref()).ok().filter(|it| it.digest() == look.corpus);
+            takedowns.drops(&own.or_else(|| place.find_beside(look.corpus)).ok_or_else(missing)?)
+        };
+        let first = takedowns.drops_as_written(look.corpus).map_or_else(search, Ok);
+        first
+            .and_then(|first| takedowns.with_added(first, self.own_manifest.as_ref(), &look.additions))
+            .map_err(|error| failure_of(&error))
     }
 }
 
-/// A job may leave a place that does not answer if the user says so. A manifest that is now elsewhere and no longer at
-/// its path has been moved, and the manual says to bring its files along.
-fn excuse_a_former_place(look: &Look, failure: LookFailure) -> Outcome {
-    let (true, LookFailure::Unreachable(cause)) = (look.is_former, &failure) else { return Err(failure) };
-    let is_gone = |place: ManifestPlace| matches!(place, ManifestPlace::Path(_)) && place.is_shown_absent();
-    if are_said_to_be_none()
-        || look.has_own_place && ManifestPlace::recorded_as(&look.place).is_some_and(is_gone)
-    {
-        return Ok(TakenDrops::default());
+pub fn failure_of(error: &CorpusError) -> LookFailure {
+    match error.is_transient() || error.is_denied() {
+        true => LookFailure::Unreachable(error.to_string()),
+        false => LookFailure::Unusable(error.to_string()),
     }
-    Err(LookFailure::Unreachable(format!(
-        "{cause}. If that place is gone for good, and had no takedown that this launch lacks, launch once with \
-         {NONE_VARIABLE}=1"
-    )))
 }
 
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+/// The monotonic clock stands still while the machine sleeps, and the other does not.
+fn suspended_since_boot() -> Duration {
+    let [awake, all] = [ClockId::Monotonic, ClockId::Boottime]
+        .map(|clock| Duration::try_from(clock_gettime(clock)).expect("the machine has booted"));
+    all.saturating_sub(awake)
+}
+
+pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder panics")
 }
