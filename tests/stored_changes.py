@@ -19,9 +19,9 @@ from cluster import Cluster, run_reshuffle, write_corpus
 from stored_state import EPOCH, keys_of, store
 
 
-def job_in(folder: Path, run: str, **options: object) -> Cluster:
+def job_in(folder: Path, run: str, *more: object, **options: object) -> Cluster:
     flags = ["--job", "pinned", "--readers", 4, "--manifest", folder / "kept/job"]
-    return Cluster(folder / "corpus", folder / run, 2, *flags, **options)
+    return Cluster(folder / "corpus", folder / run, 2, *flags, *more, **options)
 
 
 def leave_up_folder(folder: Path) -> dict[str, list[str]]:

@@ -29,10 +29,10 @@ def corpus_flags(folder):
     return [*sources, "--manifest", folder / "kept/manifest"]
 
 
-def job_in(folder, run="up", **options):
+def job_in(folder, run="up", *more, **options):
     mixes = ["--epoch-samples", 128, "--mix", "web=3,books=1", "--mix", f"web=1,books=1@{EPOCH}ep"]
     flags = ["--job", "mixes", "--view", "good", "--readers", READERS, "--transport", "peers", "--seed", 7]
-    return Cluster(None, folder / run, WORKERS, *corpus_flags(folder), *flags, *mixes, **options)
+    return Cluster(None, folder / run, WORKERS, *corpus_flags(folder), *flags, *mixes, *more, **options)
 
 
 def leave_up_folder(folder):

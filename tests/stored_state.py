@@ -21,7 +21,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 import reshuffle.torch
-from cluster import PATIENCE_S, Cluster, Site, in_parallel, write_corpus
+from cluster import PATIENCE_S, Cluster, Site, in_parallel, status_at, write_corpus
 from launches import finish, train
 
 STORED = Path(__file__).parent / "stored"
@@ -120,6 +120,11 @@ def unpack(stem, folder):
         archive.extraction_filter = getattr(tarfile, "tar_filter", None)
         archive.extractall(folder)
     return json.loads((folder / "saved.json").read_text())
+
+
+def moved_from(run):
+    """The flag with which the job in this folder of `up` goes on, now that unpacking has moved its manifest."""
+    return ["--moved-from", status_at(run)["corpus"]["pinned"]]
 
 
 def main():

@@ -10,7 +10,7 @@ import pytest
 
 from cluster import Nodes, run_reshuffle
 from stored_changes import job_in
-from stored_state import EPOCH, keys_of, unpack
+from stored_state import EPOCH, keys_of, moved_from, unpack
 from test_confirmed_changes import await_no_manifest
 
 
@@ -20,7 +20,7 @@ def test_a_job_has_its_stored_changes_on_its_own_machine_and_on_a_new_one(
     tmp_path: Path, version: str, run: str
 ) -> None:
     slices = unpack(f"{version}-changes", tmp_path)
-    with job_in(tmp_path, run) as job:
+    with job_in(tmp_path, run, *moved_from(tmp_path / "up") * (run == "up")) as job:
         assert keys_of(job.epoch(EPOCH)) == slices
     assert len(list(tmp_path.glob("kept/job.change-*"))) == 3
 

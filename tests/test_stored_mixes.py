@@ -7,14 +7,14 @@ import pytest
 
 from stored_grid import batches_of, loader_of
 from stored_mixes import BLOCKED, TAKEN_DOWN, job_in
-from stored_state import EPOCH, keys_of, unpack
+from stored_state import EPOCH, keys_of, moved_from, unpack
 
 
 @pytest.mark.parametrize("version", ["0.5.0"])
 @pytest.mark.parametrize("run", ["up", "new"])
 def test_a_view_its_mixes_and_a_takedown_hold_on_the_stored_disks_and_on_new_ones(tmp_path, version, run):
     saved = unpack(f"{version}-mixes", tmp_path)
-    with job_in(tmp_path, run) as job:
+    with job_in(tmp_path, run, *moved_from(tmp_path / "up") * (run == "up")) as job:
         job.epoch(EPOCH)
         loader = loader_of(job)
         loader.load_state_dict(saved["loader"]["state"])

@@ -12,7 +12,7 @@ import xxhash
 from cluster import Process, wait_until
 from etcd_server import Etcd
 from stored_sealed import JOBS, MEMBERS, ask, job_in
-from stored_state import EPOCH, keys_of, unpack
+from stored_state import EPOCH, keys_of, moved_from, unpack
 
 
 @pytest.fixture(params=JOBS)
@@ -21,8 +21,11 @@ def kind(request):
 
 
 @pytest.fixture(params=["0.4.0", "0.5.0"])
-def saved(request, tmp_path, kind):
-    return unpack(f"{request.param}-sealed", tmp_path)[kind]
+def saved(request, tmp_path, kind, monkeypatch):
+    saved = unpack(f"{request.param}-sealed", tmp_path)[kind]
+    if kind == "readers":
+        monkeypatch.setenv("RESHUFFLE_MOVED_FROM", moved_from(tmp_path / kind)[1])
+    return saved
 
 
 def assert_goes_on(job, saved):

@@ -128,7 +128,8 @@ impl Launch {
     fn node_corpus(&self) -> Result<NodeCorpus> {
         let kept = Manifest::open(&self.folder.manifest());
         let corpus = kept.map_or_else(|_| self.args.corpus(), |kept| self.args.corpus().selecting_as(&kept));
-        NodeCorpus::supervised(&corpus, self.folder.manifest(), self.args.manifest.as_ref())
+        NodeCorpus::supervised(&corpus, self.folder.manifest(), self.args.manifest.as_ref())?
+            .moving(&self.args.moved_from)
     }
 
     fn listening_address(&self, start: &Start, port: u16) -> String {

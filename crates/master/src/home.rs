@@ -1,7 +1,7 @@
 //! Where the job's manifest is, beside which its changes and takedowns lie. That is the `home` in the job's record.
 //!
-//! A master with no `--manifest` goes by the record. One that has another puts no ballot until a look has shown that
-//! it is the same place, or that `--moved-from` declares a move which loses no takedown.
+//! A master that is started by hand with no `--manifest` goes by the record. Any other line that differs from it puts no
+//! ballot until a look has shown that it names the same place, or that `--moved-from` declares a move which loses no takedown.
 
 use reshuffle_wire::{control::RunId, record::Decisions};
 
@@ -42,7 +42,7 @@ impl Master {
 
     /// Where this master reads the job's changes and takedowns.
     pub(crate) fn place_of_the_manifest(&self) -> Option<&str> {
-        self.given_place().or(self.recorded_home())
+        self.given_place().or(self.recorded_home().filter(|_| !self.home.is_supervised))
     }
 
     fn given_place(&self) -> Option<&str> {
@@ -55,19 +55,9 @@ impl Master {
         record.payload.home.as_ref().or(noted.map(|it| &it.1)).map(String::as_str)
     }
 
-    /// The record's place, if this master was given another.
+    /// The record's place, if this master was given another, or under `run` and `up` none.
     pub(crate) fn home_to_leave(&self) -> Option<&str> {
         self.recorded_home().filter(|&home| self.place_of_the_manifest() != Some(home))
-    }
-
-    /// Why a line of `run` or `up` with no `--manifest` is not this job's.
-    pub(crate) fn objection_to_no_manifest(&self) -> Option<String> {
-        let home =
-            self.recorded_home().filter(|_| self.home.is_supervised && self.given_place().is_none())?;
-        Some(format!(
-            "this job has a --manifest, beside which its takedowns and changes are kept; give --manifest {home} or, if \
-             that has moved, its new place and --moved-from {home}"
-        ))
     }
 
     pub(crate) fn with_home(&mut self, decided: Decisions) -> Decisions {

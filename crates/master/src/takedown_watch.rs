@@ -28,8 +28,8 @@ const MOST_LOOKS_AT_ONCE: usize = 16;
 /// A request to look for takedowns.
 #[derive(Clone)]
 pub struct Look {
-    /// The manifest beside which they lie.
-    pub place: String,
+    /// The manifest beside which they lie. Absent if the job would have none from now on.
+    pub place: Option<String>,
     /// The record's place, if it is another. The look is good only if the job may go from there to `place`.
     pub leaves: Option<String>,
     /// The manifest that the user has given, if that place has only a copy. The shell fills it in.
@@ -110,7 +110,8 @@ impl Master {
 
     /// What is to be looked for now. Each outcome must be given to [`Self::finish_look`].
     pub fn next_look(&mut self, now: Time) -> Option<Look> {
-        let (place, corpus, watch) = (self.place_of_the_manifest()?, self.spec()?.corpus, &self.watch);
+        let (place, corpus, watch) = (self.place_of_the_manifest(), self.spec()?.corpus, &self.watch);
+        self.watched_place()?;
         let pause = match self.look_failure() {
             Some(_) => AFTER_A_FAILURE_EVERY,
             None if self.is_a_look_wanted(now) => Duration::ZERO,
@@ -122,7 +123,7 @@ impl Master {
             return None;
         }
         let look = Look {
-            place: place.into(),
+            place: place.map(String::from),
             leaves: self.home_to_leave().map(String::from),
             original: None,
             corpus,
@@ -167,13 +168,16 @@ impl Master {
         let count = SampleSet::union(&drops.first).len();
         self.watch.needs_no_lease &= count == 0;
         if count > 0 && self.spec().is_some_and(|it| it.grid.is_none()) {
-            return Err(LookFailure::Refused(needs_readers(
-                count,
-                look.original.as_ref().unwrap_or(&look.place),
-            )));
+            let manifest = look.original.as_deref().or(look.place.as_deref()).unwrap_or_default();
+            return Err(LookFailure::Refused(needs_readers(count, manifest)));
         }
         self.council.take_takedowns(look.corpus, drops);
         Ok(())
+    }
+
+    /// Absent if there is nothing to look for.
+    fn watched_place(&self) -> Option<&str> {
+        self.place_of_the_manifest().or(self.home_to_leave())
     }
 
     /// The additions of the record, and any that it is about to take in.
@@ -183,7 +187,7 @@ impl Master {
 
     /// The master may have learnt of a later record since the look began.
     fn is_for_the_job(&self, look: &Look) -> bool {
-        self.place_of_the_manifest() == Some(&look.place)
+        self.place_of_the_manifest() == look.place.as_deref()
             && self.home_to_leave().is_none_or(|home| look.leaves.as_deref() == Some(home))
             && self.spec().is_some_and(|it| it.corpus == look.corpus)
             && self.known_additions() == look.additions
@@ -253,12 +257,10 @@ impl Master {
         self.watch.asks += u64::from(asked != self.watch.asked);
         self.watch.asked = asked;
         self.watch.is_awaited &= !self.council.is_leading();
-        let refusal = match self.look_failure() {
-            Some(LookFailure::Refused(line)) => self.is_a_look_wanted(now).then(|| line.clone()),
-            _ => None,
-        };
-        if let Some(line) = self.objection_to_no_manifest().filter(|_| self.watch.is_awaited).or(refusal) {
-            return out.fail(line);
+        if let Some(LookFailure::Refused(line)) = self.look_failure()
+            && self.is_a_look_wanted(now)
+        {
+            return out.fail(line.clone());
         }
         let line = self.unread_takedowns(now);
         if mem::replace(&mut self.watch.has_noted_a_failure, line.is_some()) != line.is_some() {
@@ -275,7 +277,7 @@ impl Master {
 
     /// The last of the workers' questions that may be answered.
     pub(crate) fn last_question_past_takedowns(&self, now: Time) -> u64 {
-        match self.place_of_the_manifest() {
+        match self.watched_place() {
             None => u64::MAX,
             Some(_) if !self.council.has_questions_after(0) => 0,
             Some(_) if !self.council.has_committed_all_changes() => 0,
@@ -288,11 +290,10 @@ impl Master {
     /// since that look may refuse it. Any other hands no sample out, and a job that runs must be able to evict.
     pub(crate) fn knows_the_takedowns(&mut self, now: Time, quorum: Quorum) -> bool {
         let is_moving = self.home_to_leave().is_some();
-        let knows = self.objection_to_no_manifest().is_none()
-            && (self.place_of_the_manifest().is_none()
-                || self.has_missed_no_change(quorum) && !is_moving
-                || self.has_just_looked(now)
-                || self.goes_by_the_lease(now));
+        let knows = self.watched_place().is_none()
+            || self.has_missed_no_change(quorum) && !is_moving
+            || self.has_just_looked(now)
+            || self.goes_by_the_lease(now);
         self.watch.is_awaited = !knows;
         if knows && is_moving {
             self.home.note_a_move();
@@ -308,7 +309,7 @@ impl Master {
 
     /// What `status` says throughout an outage.
     pub(crate) fn unread_takedowns(&self, now: Time) -> Option<String> {
-        let (cause, place) = self.outage(now).zip(self.place_of_the_manifest())?;
+        let (cause, place) = self.outage(now).zip(self.watched_place())?;
         let effect = match self.goes_by_the_lease(now) {
             true if self.watch.needs_no_lease => "the job goes on without any new takedowns".into(),
             true => format!("for up to {} s, the job goes on without any new takedowns", LEASE.as_secs()),
@@ -324,6 +325,6 @@ impl Master {
             Some(LookFailure::Unusable(cause)) => cause,
             _ => self.outage(now).filter(|_| self.is_a_look_wanted(now) && !self.goes_by_the_lease(now))?,
         };
-        Some(format!("the takedowns beside {}: {cause}", self.place_of_the_manifest()?))
+        Some(format!("the takedowns beside {}: {cause}", self.watched_place()?))
     }
 }

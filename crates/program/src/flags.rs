@@ -380,7 +380,7 @@ pub struct MovedFromFlag {
     /// The job's former --manifest, which has moved to the present one with the files beside it. Needed once
     // Off, since a stale copy or an old script would otherwise cut the job off from its takedowns. Give it at the first
     // start after a move. See journal/the-place-is-in-the-record.md.
-    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser(), requires = "manifest")]
+    #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     #[serde(serialize_with = "text")]
     pub moved_from: Option<ManifestPlace>,
 }

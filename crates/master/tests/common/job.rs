@@ -14,7 +14,9 @@ use reshuffle_wire::{
     status::Status,
 };
 
-use super::{EVICT_AFTER_S, TestLedger, Worker, body_of, change, named, spec, start_master, status_of};
+use super::{
+    EVICT_AFTER_S, Store, TestLedger, Worker, body_of, change, named, spec, start_master, status_of,
+};
 
 const TICK: Duration = Duration::from_millis(20);
 
@@ -35,6 +37,7 @@ pub struct Job {
     pub spec: JobSpec,
     pub ledgers: Vec<TestLedger>,
     pub workers: Vec<Worker>,
+    pub store: Store,
     /// What a sender keeps reporting to the first master, if one runs.
     pub sender: Option<SenderReport>,
     sender_link: Option<Port>,
@@ -65,6 +68,7 @@ impl Job {
             spec: spec(),
             ledgers,
             workers,
+            store: Store::default(),
             sender: None,
             sender_link: None,
             are_masters_cut_off,
@@ -108,6 +112,7 @@ impl Job {
         Vec::from_iter(links).into_iter().for_each(|port| self.close(port));
         self.unread.retain(|(port, _)| port.0 != master);
         self.masters.remove(&master);
+        self.store.forget(master);
     }
 
     pub fn restart_master(&mut self, master: usize) {
@@ -282,6 +287,7 @@ impl Job {
             if let Some((master, out)) =
                 self.masters.get_mut(&number).filter(|_| Some(number) != self.paused_master)
             {
+                self.store.serve(self.now, number, master, out);
                 master.poll(self.now, out);
                 std::mem::take(&mut out.actions)
                     .into_iter()

@@ -5,6 +5,7 @@
 
 mod job;
 mod stage;
+mod store;
 mod worker;
 
 use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
@@ -20,7 +21,12 @@ use reshuffle_wire::{
     status::Status,
 };
 
-pub use self::{job::Job, stage::Stage, worker::Worker};
+pub use self::{
+    job::Job,
+    stage::Stage,
+    store::{Store, StoreState},
+    worker::Worker,
+};
 
 pub const EVICT_AFTER_S: u64 = 30;
 

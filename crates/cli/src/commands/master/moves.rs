@@ -22,45 +22,41 @@ impl Move {
         Self { moved_from, asked_since: Mutex::default() }
     }
 
-    /// Fails unless the line leads from the record's `home` to this `place`.
-    pub fn check_the_line(&self, home: &ManifestPlace, place: &ManifestPlace) -> Result<(), LookFailure> {
-        for named in self.moved_from.iter().chain([place]) {
+    /// Fails unless the line leads from the record's `home` to this `place`, or to none.
+    pub fn check_the_line(
+        &self,
+        home: &ManifestPlace,
+        place: Option<&ManifestPlace>,
+    ) -> Result<(), LookFailure> {
+        for named in self.moved_from.iter().chain(place) {
             if is_one_place(named, home)? {
                 return Ok(());
             }
         }
+        let given = place.map_or("no --manifest".into(), |place| format!("--manifest {place}"));
         Err(LookFailure::Refused(format!(
-            "this job keeps its takedowns and changes beside {home}, and not beside {place}; give --manifest {home}. \
-             If the manifest has moved, with the files beside it, add --moved-from {home}"
+            "this job keeps its takedowns and changes beside {home}, and the line has {given}; give --manifest {home}. \
+             If that has moved, with the files beside it, give its new place and --moved-from {home}"
         )))
     }
 
-    /// Fails unless all that is down at `home` is among `ours`, which are down at the new `place`. A home that fails is
+    /// Fails unless all that is down at `home` is among `ours`, which are down at the new place. A home that fails is
     /// tried for the lease, and then counts as gone.
     pub fn check_the_takedowns(
         &self,
         home: &ManifestPlace,
-        place: &ManifestPlace,
         ours: &TakenDrops,
         drops_of: impl FnOnce(&Takedowns) -> Outcome,
     ) -> Result<(), LookFailure> {
         if locked(&self.asked_since).get_or_insert_with(Instant::now).elapsed() >= LEASE {
-            tracing::warn!("{home} does not answer, so nothing has checked that {place} has its takedowns");
+            tracing::warn!(
+                "{home} does not answer, so nothing has checked that its takedowns have moved too"
+            );
             return Ok(());
         }
         let mut former = Takedowns::beside(home);
         let failure = former.catch_up().err().filter(|_| !home.is_shown_absent()).map(|it| failure_of(&it));
-        if !matches!(failure, Some(LookFailure::Unreachable(_))) {
-            *locked(&self.asked_since) = None;
-        }
-        if !former.is_empty() && !ours.has_all_of(&drops_of(&former)?) {
-            *locked(&self.asked_since) = None;
-            return Err(LookFailure::Refused(format!(
-                "samples of this job are taken down from {home}, and not from {place}; give --manifest {home} or, if \
-                 the manifest has moved, bring the files beside it along"
-            )));
-        }
-        match failure {
+        let verdict = match failure {
             None => Ok(()),
             Some(LookFailure::Unreachable(cause)) => Err(LookFailure::Unreachable(format!(
                 "the job first asks its former place, for up to {} s: {cause}",
@@ -68,11 +64,22 @@ impl Move {
             ))),
             Some(LookFailure::Unusable(cause) | LookFailure::Refused(cause)) => {
                 Err(LookFailure::Refused(format!(
-                    "this job had --manifest {home}, whose takedowns cannot be read: {cause}. If all of them are beside \
-                 {place}, delete {home}"
+                    "this job had --manifest {home}, whose takedowns cannot be read: {cause}. If all of them have moved, \
+                 delete {home} too"
                 )))
             }
+        };
+        if !matches!(verdict, Err(LookFailure::Unreachable(_))) {
+            *locked(&self.asked_since) = None;
         }
+        if !former.is_empty() && !ours.has_all_of(&drops_of(&former)?) {
+            *locked(&self.asked_since) = None;
+            return Err(LookFailure::Refused(format!(
+                "samples of this job are taken down from {home}, and this line would not heed that; give --manifest \
+                 {home} or, if the manifest has moved, bring the files beside it along"
+            )));
+        }
+        verdict
     }
 }
 

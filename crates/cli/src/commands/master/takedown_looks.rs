@@ -70,38 +70,37 @@ impl TakedownLooks {
 
 impl Shared {
     fn look(&self, look: &mut Look) -> Outcome {
-        let parse = |place: &str| {
-            ManifestPlace::recorded_as(place)
-                .ok_or_else(|| LookFailure::Unusable(format!("{place} is no path or URL; give --manifest")))
+        let parse = |place: &Option<String>| {
+            let unusable = |it| LookFailure::Unusable(format!("{it} is no path or URL; give --manifest"));
+            place.as_ref().map(|it| ManifestPlace::recorded_as(it).ok_or_else(|| unusable(it))).transpose()
         };
-        let (place, home) = (parse(&look.place)?, look.leaves.as_deref().map(parse).transpose()?);
-        home.iter().try_for_each(|home| self.moving.check_the_line(home, &place))?;
-        let of = (look.place.clone(), look.corpus, look.additions.clone());
-        let idle = locked(&self.idle).take().filter(|it| it.of == of);
-        let mut reading =
-            idle.unwrap_or_else(|| Reading { of, takedowns: Takedowns::beside(&place), drops: None });
-        look.original = Some(reading.takedowns.manifest().to_string());
-        let outcome = self.read(&mut reading, &place, look);
-        // A look that failed beside a long search must not displace what that has found.
-        if reading.drops.is_some() || locked(&self.idle).is_none() {
-            *locked(&self.idle) = Some(reading);
-        }
-        let drops = outcome?;
-        if let Some(home) = home {
-            self.moving
-                .check_the_takedowns(&home, &place, &drops, |former| self.drops(former, &place, look))?;
+        let (place, home) = (parse(&look.place)?, parse(&look.leaves)?);
+        home.iter().try_for_each(|home| self.moving.check_the_line(home, place.as_ref()))?;
+        let drops = place.as_ref().map(|place| self.read(place, look)).transpose()?.unwrap_or_default();
+        if let Some(home) = &home {
+            let drops_of = |former: &Takedowns| self.drops(former, place.as_ref().unwrap_or(home), look);
+            self.moving.check_the_takedowns(home, &drops, drops_of)?;
         }
         Ok(drops)
     }
 
-    fn read(&self, reading: &mut Reading, place: &ManifestPlace, look: &Look) -> Outcome {
-        reading.takedowns.catch_up().map_err(|error| failure_of(&error))?;
-        let version = reading.takedowns.version();
-        let drops = match reading.drops.take().filter(|it| it.0 == version) {
-            Some((_, drops)) => drops,
-            None => self.drops(&reading.takedowns, place, look)?,
-        };
-        Ok(reading.drops.insert((version, drops)).1.clone())
+    fn read(&self, place: &ManifestPlace, look: &mut Look) -> Outcome {
+        let of = (place.to_string(), look.corpus, look.additions.clone());
+        let idle = locked(&self.idle).take().filter(|it| it.of == of);
+        let mut reading =
+            idle.unwrap_or_else(|| Reading { of, takedowns: Takedowns::beside(place), drops: None });
+        let Reading { takedowns, drops: known, .. } = &mut reading;
+        look.original = Some(takedowns.manifest().to_string());
+        let outcome = takedowns.catch_up().map_err(|error| failure_of(&error)).and_then(|()| {
+            let same = known.take().filter(|it| it.0 == takedowns.version());
+            let drops = same.map_or_else(|| self.drops(takedowns, place, look), |it| Ok(it.1))?;
+            Ok(known.insert((takedowns.version(), drops)).1.clone())
+        });
+        // A look that failed beside a long search must not displace what that has found.
+        if reading.drops.is_some() || locked(&self.idle).is_none() {
+            *locked(&self.idle) = Some(reading);
+        }
+        outcome
     }
 
     /// What these takedowns drop from the job, whose manifest is at `place` if this master has no copy.

@@ -1,0 +1,177 @@
+"""A job's `--manifest` is in its record, and moves only under `--moved-from`."""
+
+# ruff: noqa: F811
+
+import shutil
+import sys
+from contextlib import closing
+
+import pytest
+
+from cluster import Nodes, wait_until
+from recipes import TRAINER, command, launch
+from stored_changes import job_in
+from stored_state import EPOCH, keys_of as slices_of, moved_from, unpack
+from test_takedown import listing, path, samples, store, take_down, url  # noqa: F401
+from test_takedown_jobs import keys_of, times_out
+
+
+@pytest.fixture
+def flags(folder):
+    return ["--corpus", folder, "--job", "ours", "--readers", 2]
+
+
+@pytest.fixture
+def keys_in(tmp_path, flags):
+    return lambda epoch, *more: set(launch(tmp_path, [epoch], *flags, *more, machines=1)[0][0][0])
+
+
+@pytest.fixture
+def refusal_of(tmp_path, flags):
+    def refusal(*more):
+        done = command("run", *flags, *more, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 1)
+        assert (done.returncode != 0, done.stdout) == (True, "")
+        return done.stderr
+
+    return refusal
+
+
+def test_a_job_cannot_leave_its_takedowns_by_leaving_out_the_manifest(keys_in, refusal_of, samples, path, take_down):
+    keys_in(0, "--manifest", path)
+    assert f"give --manifest {path}" in refusal_of()
+    take_down(path, list(samples)[:2])
+    assert "are taken down from" in refusal_of("--moved-from", path)
+    assert keys_in(1, "--manifest", path) == set(list(samples)[2:])
+
+
+def test_a_job_leaves_a_manifest_that_is_gone_once_we_are_told(keys_in, refusal_of, samples, path):
+    keys_in(0, "--manifest", path)
+    path.unlink()
+    assert f"--moved-from {path}" in refusal_of()
+    assert keys_in(1, "--moved-from", path) == keys_in(2) == set(samples)
+
+
+def test_an_old_copy_does_not_stand_in_for_a_share_that_is_not_mounted(
+    tmp_path, keys_in, refusal_of, store, samples, path, take_down
+):
+    keys_in(0, "--manifest", path)
+    shutil.copytree(store.root, tmp_path / "copy")
+    take_down(path, list(samples)[:2])
+    store.root.rename(tmp_path / "moved")
+    assert f"give --manifest {path}" in refusal_of("--manifest", tmp_path / "copy/job")
+    assert keys_in(1, "--manifest", tmp_path / "moved/job", "--moved-from", path) == set(list(samples)[2:])
+
+
+def test_a_move_is_declared_once_and_no_old_line_undoes_it(tmp_path, keys_in, refusal_of, store, samples, path):
+    keys_in(0, "--manifest", path)
+    new = shutil.copytree(store.root, tmp_path / "new") / "job"
+    assert f"--moved-from {path}" in refusal_of("--manifest", new, "--moved-from", tmp_path / "typo")
+    for epoch, flag in enumerate([["--moved-from", path], ["--moved-from", path], []], start=1):
+        assert keys_in(epoch, "--manifest", new, *flag) == set(samples)
+    assert f"give --manifest {new}" in refusal_of("--manifest", path)
+
+
+def test_another_name_for_the_same_place_is_no_move(tmp_path, keys_in, samples, path, take_down):
+    keys_in(0, "--manifest", path)
+    take_down(path, list(samples)[:2])
+    (tmp_path / "latest").symlink_to(path)
+    (tmp_path / "share").symlink_to(path.parent)
+    for epoch, name in enumerate(["latest", "share/job", "kept/../kept/job"], start=1):
+        assert keys_in(epoch, "--manifest", tmp_path / name) == set(list(samples)[2:])
+
+
+def test_a_job_moves_only_with_its_takedowns(keys_in, refusal_of, store, samples, path, url, take_down):
+    keys_in(0, "--manifest", url)
+    take_down(url, list(samples)[:2])
+    copy, denials = shutil.copy(path, path.with_name("copy")), iter([(403, b"")] * 10)
+    store.interfere = lambda _request: next(denials, None)
+    assert f"are taken down from {url}" in refusal_of("--manifest", copy, "--moved-from", url)
+    shutil.copy(f"{path}.takedown-1", f"{copy}.takedown-1")
+    assert keys_in(1, "--manifest", copy, "--moved-from", url) == set(list(samples)[2:])
+
+
+def test_takedowns_that_a_manifest_has_left_behind_stop_its_move(tmp_path, keys_in, refusal_of, samples, path, take_down):
+    keys_in(0, "--manifest", path)
+    take_down(path, list(samples)[:2])
+    alone = path.rename(tmp_path / "alone")
+    assert "bring the files beside it along" in refusal_of("--manifest", alone, "--moved-from", path)
+
+
+@pytest.mark.slow
+def test_a_job_moves_from_a_store_that_is_gone(keys_in, store, samples, path, url):
+    keys_in(0, "--manifest", url)
+    store.interfere = lambda _request: (403, b"")
+    assert keys_in(1, "--manifest", path, "--moved-from", url) == set(samples)
+
+
+class ByHand(Nodes):
+    def __init__(self, root, corpus, manifest, *readers):
+        super().__init__(root)
+        self._master = ["--job", "ours", "--dir", "m0", "--workers", 1, "--transport", "peers", *readers]
+        corpus = ["--corpus", corpus, "--manifest", manifest]
+        self.start_master(*corpus)
+        self.start("sender", "s0", "--master", self.address, *corpus)
+        self.start("worker", "w0", "--master", self.address, "--dir", "w0")
+        wait_until(lambda: self.command("init").returncode == 0, "the job is founded")
+
+    def start_master(self, *flags):
+        self.start("master", "m0", *self._master, "--listen", self.address, *flags)
+
+
+def test_a_master_that_restarts_on_a_bare_copy_releases_nothing(tmp_path, folder, samples, path, take_down):
+    with closing(ByHand(tmp_path, folder, path, "--readers", 2)) as nodes:
+        nodes.epoch(0)
+        nodes.stop("m0")
+        take_down(path, list(samples)[:1])
+        nodes.start_master("--corpus", folder, "--manifest", shutil.copy(path, tmp_path / "copy"))
+        wait_until(lambda: times_out(nodes, 1) and nodes.processes.ended(), "the master has refused")
+        nodes.await_log("m0", f"give --manifest {path}")
+
+
+@pytest.mark.parametrize("readers", [[], ["--readers", 2]])
+@pytest.mark.parametrize("names_it", [False, True])
+def test_a_masters_folder_from_before_a_move_does_not_undo_it(
+    tmp_path, store, folder, samples, path, take_down, readers, names_it
+):
+    with closing(ByHand(tmp_path, folder, path, *readers)) as nodes:
+        nodes.epoch(0)
+        nodes.stop("m0")
+        shutil.copytree(tmp_path / "m0", tmp_path / "backup")
+        new = shutil.copytree(store.root, tmp_path / "new") / "job"
+        nodes.start_master("--manifest", new, "--moved-from", path)
+        nodes.epoch(1)
+        nodes.stop("m0", wiped=True)
+        (tmp_path / "backup").rename(tmp_path / "m0")
+        nodes.start_master(*["--manifest", new] * names_it)
+        nodes.epoch(2)
+        take_down(new, list(samples)[:2])
+        if readers:
+            assert keys_of(nodes, 3) == set(list(samples)[2:])
+        else:
+            wait_until(lambda: times_out(nodes, 3) and nodes.processes.ended(), "the master has refused")
+            nodes.await_log("m0", f"--manifest {new} --block")
+
+
+def test_a_standby_with_an_old_line_exits_before_it_is_needed(tmp_path, store, folder, samples, path):
+    new = shutil.copytree(store.root, tmp_path / "new") / "job"
+    with closing(ByHand(tmp_path, folder, new, "--readers", 2)) as nodes, closing(Nodes(tmp_path)) as other:
+        line = ["--job", "ours", "--dir", "m1", "--workers", 1, "--transport", "peers", "--manifest", path]
+        other.start("master", "m1", *line, "--listen", other.address)
+        nodes.start("worker", "w0", "--master", f"{nodes.address},{other.address}", "--dir", "w0")
+        assert keys_of(nodes, 0) == set(samples)
+        assert other.processes["m1"].exit_code() == 2
+        other.await_log("m1", f"give --manifest {new}")
+
+
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0"])
+def test_a_stored_job_that_is_unpacked_elsewhere_opens_by_the_step_that_the_error_names(tmp_path, version):
+    """The record of 0.3.0 has no place, but its master's logbook has. A refused start must not wipe that out."""
+    slices = unpack(f"{version}-changes", tmp_path)
+    line = ["--corpus", tmp_path / "corpus", "--dir", tmp_path / "up", "--workers", 2, "--job", "pinned", "--readers", 4]
+    step = moved_from(tmp_path / "up")
+    for manifest in [], ["--manifest", tmp_path / "kept/job"]:
+        done = command("up", *line, *manifest)
+        assert (done.returncode, " ".join(step) in done.stderr) == (2, True), done.stderr
+    for flags in step, []:
+        with job_in(tmp_path, "up", *flags) as job:
+            assert slices_of(job.epoch(EPOCH)) == slices
