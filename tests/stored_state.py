@@ -123,7 +123,7 @@ def unpack(stem, folder):
 
 
 def moved_from(run):
-    """The flag with which the job in this folder of `up` goes on, now that unpacking has moved its manifest."""
+    """The flag with which the job in this folder of `up` goes on, since unpacking moves its manifest."""
     return ["--moved-from", status_at(run)["corpus"]["pinned"]]
 
 

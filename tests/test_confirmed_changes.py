@@ -1,6 +1,5 @@
 """A change of the corpus is confirmed only if new machines would find it, and is never overruled."""
 
-import itertools
 import shutil
 import subprocess
 import time
@@ -59,6 +58,11 @@ def own_manifest(tmp_path: Path, name: str) -> list[object]:
 def await_no_manifest(nodes: Nodes) -> None:
     assert nodes.processes["m0"].exit_code() == 2
     assert "there is no manifest at" in (nodes.folder / "m0.log").read_text().splitlines()[-1]
+
+
+def await_refused_move(nodes: Nodes, home: str) -> None:
+    assert nodes.processes["m0"].exit_code() == 2
+    assert f"--moved-from {home}" in (nodes.folder / "m0.log").read_text().splitlines()[-1]
 
 
 def end(machines: list[Machine]) -> None:
@@ -216,7 +220,7 @@ def test_slice_finds_the_changes_though_it_is_given_a_copy_of_the_manifest(tmp_p
     copy = shutil.copy(pinned[-1], tmp_path / "copy")
     keys = output_of("slice", tmp_path / "first", "--epoch", 1, "--worker", "w0", "--manifest", copy)
     assert (len(keys.split()), GONE in keys) == (100, False)
-    with up_in(tmp_path, "new", *pinned[:-1], copy) as job:
+    with up_in(tmp_path, "new", *pinned[:-1], copy, "--moved-from", pinned[-1]) as job:
         assert drop(tmp_path, job.run, GONE_TOO).returncode == 0
     assert GONE_TOO not in output_of(
         "slice", tmp_path / "first", "--epoch", 1, "--worker", "w0", "--manifest", copy
@@ -337,7 +341,10 @@ def test_of_two_confirmed_additions_neither_is_overwritten(tmp_path: Path, site:
     for machine in machines:
         machine.cut_power()
     site.new_port()
-    assert len(keys_on(site.launch("b", *flags, "--replace"), 1)) == 105
+    assert (
+        len(keys_on(site.launch("b", *flags, "--replace", "--moved-from", tmp_path / "manifest-of-b/job"), 1))
+        == 105
+    )
 
 
 def test_a_blank_master_reads_the_files_of_the_job_that_a_worker_brings(
@@ -401,9 +408,9 @@ def test_a_drop_is_not_confirmed_if_this_machine_has_the_manifest_without_it(tmp
         assert subprocess.run(line, cwd=tmp_path, check=False).returncode == 0
 
 
-@pytest.mark.parametrize(("name", "code"), [("job", 0), ("copy", 1)])
+@pytest.mark.parametrize("name", ["job", "copy"])
 def test_a_master_with_no_corpus_confirms_a_drop_only_beside_the_jobs_manifest(
-    tmp_path, pinned, monkeypatch, name, code
+    tmp_path, pinned, monkeypatch, name
 ):
     shutil.copy(pinned[-1], tmp_path / "kept/copy")
     with serving(tmp_path / "kept") as server, by_hand(tmp_path, f"{server.url}/job") as nodes:
@@ -411,8 +418,12 @@ def test_a_master_with_no_corpus_confirms_a_drop_only_beside_the_jobs_manifest(
         with monkeypatch.context() as new_machine:
             new_machine.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
             nodes.start("master", "m0", *master_flags(nodes), "--manifest", f"{server.url}/{name}")
-        keys_in(nodes, 1)
-        assert drop(tmp_path, nodes.address, GONE, "--manifest", f"{server.url}/job").returncode == code
+        if name == "copy":
+            await_refused_move(nodes, f"{server.url}/job")
+        else:
+            keys_in(nodes, 1)
+        done = drop(tmp_path, nodes.address, GONE, "--manifest", f"{server.url}/job")
+        assert (done.returncode == 0, (tmp_path / f"kept/{name}.change-1").exists()) == (name == "job",) * 2
 
 
 def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_path, pinned):
@@ -476,32 +487,33 @@ def test_a_sender_that_restarts_after_a_twins_drop_serves_on(tmp_path, pinned):
 
 @pytest.mark.parametrize("is_served", [False, True])
 def test_a_master_keeps_changes_at_another_place_only_if_the_manifest_has_moved(tmp_path, pinned, is_served):
-    def restart(name):
+    def restart(name, *more):
         nodes.stop("m0", wiped=True)
         nodes.stop("w0")
         corpus = ["--corpus", tmp_path / "corpus", "--manifest", f"{root}/{name}"]
-        nodes.start("master", "m0", *master_flags(nodes), *corpus)
+        nodes.start("master", "m0", *master_flags(nodes), *corpus, *more)
         nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
-        keys_in(nodes, next(epochs))
 
-    epochs = itertools.count(1)
     shutil.copy(pinned[-1], tmp_path / "kept/mistyped")
     with serving(tmp_path / "kept") as server:
         root = server.url if is_served else tmp_path / "kept"
         with by_hand(tmp_path, f"{root}/job") as nodes:
             for _ in range(2):
                 restart("mistyped")
-                assert f"beside {root}/job;" in refusal("corpus", nodes.address, "add", NEWS)
-                assert drop(tmp_path, nodes.address, GONE).returncode == 1
+                await_refused_move(nodes, f"{root}/job")
+                assert not [*tmp_path.glob("kept/mistyped.*")]
             restart("job")
+            keys_in(nodes, 1)
             assert drop(tmp_path, nodes.address, GONE).returncode == 0
-            wait_until(lambda: noted_epochs(tmp_path) == ["4\n"], "the note")
+            wait_until(lambda: noted_epochs(tmp_path) == ["2\n"], "the note")
             for file in [*tmp_path.glob("kept/job*")]:
                 shutil.copy(file, file.with_name(file.name.replace("job", "moved")))
-            restart("moved")
+            restart("moved", "--moved-from", f"{root}/job")
+            keys_in(nodes, 2)
             assert drop(tmp_path, nodes.address, GONE_TOO).returncode == 0
+            assert (tmp_path / "kept/moved.change-2").exists()
             restart("mistyped")
-            assert f"beside {root}/moved;" in refusal("corpus", nodes.address, "add", NEWS)
+            await_refused_move(nodes, f"{root}/moved")
 
 
 def test_a_master_with_no_manifest_notes_epochs_where_the_record_says(tmp_path, pinned):

@@ -33,9 +33,9 @@ pytestmark = pytest.mark.usefixtures("folder", "corpus")
 OURS = ["--job", "ours", "--transport", "peers"]
 
 
-def start_master(nodes: Nodes, manifest: Path | None) -> None:
+def start_master(nodes: Nodes, manifest: Path | None, *more: object) -> None:
     given = ["--corpus", nodes.folder / "corpus", "--manifest", manifest] if manifest else []
-    nodes.start("master", "m0", *master_flags(nodes), *given)
+    nodes.start("master", "m0", *master_flags(nodes), *given, *more)
 
 
 def start_sender(nodes: Nodes, manifest: Path) -> None:
@@ -71,7 +71,7 @@ def test_an_addition_changes_no_epoch_that_was_released_after_a_move(tmp_path, p
         nodes.stop("m0", "s0")
         if not is_copied_alone:
             (tmp_path / "kept").rename(new.parent)
-        start_master(nodes, new)
+        start_master(nodes, new, "--moved-from", pinned[-1])
         start_sender(nodes, new)
         released = keys_in(nodes, 5)
         # Which note it is depends on whether the first master had begun the job's own. Drafts do not count.
@@ -231,7 +231,7 @@ def test_a_master_goes_on_beside_a_manifest_that_0_4_0_made_of_a_grown_corpus(tm
         output_of("index", tmp_path / "corpus", "--manifest", own := tmp_path / "own/job")
         with up_in(tmp_path, "other", "--manifest", own) as other:
             (tmp_path / "own/job.as-found").write_bytes(bytes(other.status()["spec"]["corpus"]))
-        start_master(nodes, own)
+        start_master(nodes, own, "--moved-from", pinned[-1])
         wait_until(
             lambda: nodes.processes["m0"].poll() or nodes.command("status").returncode == 0, "it decides"
         )

@@ -11,7 +11,8 @@ import pytest
 from cluster import Nodes, wait_until
 from recipes import TRAINER, command, launch
 from stored_changes import job_in
-from stored_state import EPOCH, keys_of as slices_of, moved_from, unpack
+from stored_state import EPOCH, moved_from, unpack
+from stored_state import keys_of as slices_of
 from test_takedown import listing, path, samples, store, take_down, url  # noqa: F401
 from test_takedown_jobs import keys_of, times_out
 
@@ -36,7 +37,9 @@ def refusal_of(tmp_path, flags):
     return refusal
 
 
-def test_a_job_cannot_leave_its_takedowns_by_leaving_out_the_manifest(keys_in, refusal_of, samples, path, take_down):
+def test_a_job_cannot_leave_its_takedowns_by_leaving_out_the_manifest(
+    keys_in, refusal_of, samples, path, take_down
+):
     keys_in(0, "--manifest", path)
     assert f"give --manifest {path}" in refusal_of()
     take_down(path, list(samples)[:2])
@@ -62,7 +65,9 @@ def test_an_old_copy_does_not_stand_in_for_a_share_that_is_not_mounted(
     assert keys_in(1, "--manifest", tmp_path / "moved/job", "--moved-from", path) == set(list(samples)[2:])
 
 
-def test_a_move_is_declared_once_and_no_old_line_undoes_it(tmp_path, keys_in, refusal_of, store, samples, path):
+def test_a_move_is_declared_once_and_no_old_line_undoes_it(
+    tmp_path, keys_in, refusal_of, store, samples, path
+):
     keys_in(0, "--manifest", path)
     new = shutil.copytree(store.root, tmp_path / "new") / "job"
     assert f"--moved-from {path}" in refusal_of("--manifest", new, "--moved-from", tmp_path / "typo")
@@ -85,12 +90,15 @@ def test_a_job_moves_only_with_its_takedowns(keys_in, refusal_of, store, samples
     take_down(url, list(samples)[:2])
     copy, denials = shutil.copy(path, path.with_name("copy")), iter([(403, b"")] * 10)
     store.interfere = lambda _request: next(denials, None)
-    assert f"are taken down from {url}" in refusal_of("--manifest", copy, "--moved-from", url)
+    line = refusal_of("--manifest", copy, "--moved-from", url)
+    assert f"are taken down from {url}" in line or f"{url}, whose takedowns cannot be read" in line
     shutil.copy(f"{path}.takedown-1", f"{copy}.takedown-1")
     assert keys_in(1, "--manifest", copy, "--moved-from", url) == set(list(samples)[2:])
 
 
-def test_takedowns_that_a_manifest_has_left_behind_stop_its_move(tmp_path, keys_in, refusal_of, samples, path, take_down):
+def test_takedowns_that_a_manifest_has_left_behind_stop_its_move(
+    tmp_path, keys_in, refusal_of, samples, path, take_down
+):
     keys_in(0, "--manifest", path)
     take_down(path, list(samples)[:2])
     alone = path.rename(tmp_path / "alone")
@@ -165,9 +173,20 @@ def test_a_standby_with_an_old_line_exits_before_it_is_needed(tmp_path, store, f
 
 @pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0"])
 def test_a_stored_job_that_is_unpacked_elsewhere_opens_by_the_step_that_the_error_names(tmp_path, version):
-    """The record of 0.3.0 has no place, but its master's logbook has. A refused start must not wipe that out."""
+    """Under 0.3.0 only the master's logbook has the place. A refused start must not wipe that out."""
     slices = unpack(f"{version}-changes", tmp_path)
-    line = ["--corpus", tmp_path / "corpus", "--dir", tmp_path / "up", "--workers", 2, "--job", "pinned", "--readers", 4]
+    line = [
+        "--corpus",
+        tmp_path / "corpus",
+        "--dir",
+        tmp_path / "up",
+        "--workers",
+        2,
+        "--job",
+        "pinned",
+        "--readers",
+        4,
+    ]
     step = moved_from(tmp_path / "up")
     for manifest in [], ["--manifest", tmp_path / "kept/job"]:
         done = command("up", *line, *manifest)

@@ -122,7 +122,7 @@ def test_run_keeps_such_a_job_until_the_user_gives_it_up(site, name):
         return json.loads((machine.dir / "run-0/launch.json").read_text())["job"], machine.log.read_text()
 
     job, _ = job_after("--manifest", "manifest")
-    same_job, log = job_after()
+    same_job, log = job_after("--moved-from", "manifest")
     assert same_job == job
     assert "replacing" not in log
     new_job, log = job_after("--new-job", *(["--train-on=val.jsonl", "--exclude=_*"] * (name == "held out")))
@@ -130,9 +130,7 @@ def test_run_keeps_such_a_job_until_the_user_gives_it_up(site, name):
     assert "replacing the data of an earlier job" in log
 
 
-def test_a_new_head_takes_an_unnamed_jobs_manifest_from_the_cache_with_no_new_checks(
-    site, tmp_path, monkeypatch
-):
+def test_a_new_head_takes_an_unnamed_jobs_manifest_from_the_cache_with_no_new_checks(site, tmp_path):
     flags = unpack("0.2.0", "gap", tmp_path)
 
     def exit_codes(hosts, *more):
@@ -142,5 +140,4 @@ def test_a_new_head_takes_an_unnamed_jobs_manifest_from_the_cache_with_no_new_ch
     assert exit_codes("x") == [2]
     assert exit_codes("ab", "--manifest", "manifest") == [0, 0]
     (tmp_path / "manifest").rename(next((tmp_path / "cache").rglob("*.manifest.lock")).with_suffix(""))
-    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")  # The job's former --manifest is gone.
-    assert exit_codes("cb") == [0, 0]
+    assert exit_codes("cb", "--moved-from", "manifest") == [0, 0]

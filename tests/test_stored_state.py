@@ -73,7 +73,7 @@ def test_run_goes_on_from_its_stored_disks(site, saved, corpus):
     for log in (machine.dir / f"run-0/logs/w{rank}.log" for rank, machine in enumerate(machines)):
         assert re.search(r"origin: Own, kept: \d+, dropped: 0", log.read_text())
 
-    machines = site.launch(MACHINES)
+    machines = site.launch(MACHINES, "--moved-from", "manifest")
     train(machines, EPOCH + 1, corpus)
     finish(machines)
     assert [figures["epoch"] for figures in machines[0].status()["epochs"]] == list(range(EPOCH + 2))

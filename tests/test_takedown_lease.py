@@ -1,21 +1,18 @@
-"""A job hands out no slice that a confirmed takedown has changed, though it cannot read the manifest's store."""
+"""No job hands out a sample whose takedown is confirmed, even if it cannot read the manifest's store."""
 
 # ruff: noqa: F811
 
 import json
+import subprocess
 import sys
 import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-import reshuffle
 from cluster import PATIENCE_S, Process, free_port, launch_port, wait_until
 from recipes import command
 from test_takedown import listing, path, samples, store, take_down, url  # noqa: F401
-from test_takedown_jobs import keys_of
 
 LEASE_S = 30
 
@@ -27,9 +24,17 @@ worker.epoch(0)
 print("in epoch 0", flush=True)
 while not os.path.exists(sys.argv[1]):
     time.sleep(0.05)
+keys = list(worker.epoch(1).keys)
 with open(sys.argv[2], "w") as file:
-    json.dump(list(worker.epoch(1).keys), file)
+    json.dump(keys, file)
 """
+
+
+def read_by_a_new_trainer(job, epoch):
+    """A process that has the slice in hand gets it again with no question to the master."""
+    keys = f"reshuffle.connect({job.socket('w0')!r}).epoch({epoch}).keys"
+    argv = [sys.executable, "-c", f"import json, reshuffle; print(json.dumps(list({keys})))"]
+    return set(json.loads(subprocess.check_output(argv, timeout=PATIENCE_S)))
 
 
 def health(port):
@@ -43,7 +48,7 @@ def health(port):
 def test_once_it_is_confirmed_jobs_that_cannot_look_wait_and_say_why(
     up, tmp_path, store, folder, samples, path, url, listing, monkeypatch
 ):
-    """One wait serves a launch that asks for its next epoch, a restarted trainer, and a job that need not look."""
+    """One wait serves a launch's next epoch, a restarted trainer, and a job that need not look."""
     keys, port, flags = list(samples), free_port(), ["--manifest", url, "--readers", 2]
     restarted = up(1, *flags, "--job", "restarted", corpus=folder)
     restarted.epoch(0)
@@ -65,14 +70,15 @@ def test_once_it_is_confirmed_jobs_that_cannot_look_wait_and_say_why(
         launch.await_line(f"the job waits for the takedowns beside {url}")
         code, reason = health(port)
         assert (code, f"the takedowns beside {url}" in reason) == (503, True)
-        assert keys_of(told, 0) == set(keys)
-        with pytest.raises(reshuffle.Timeout):
-            restarted.connect("w0").epoch(0, timeout=10)
-        assert (launch.poll(), (tmp_path / "read").exists()) == (None, False)
+        assert read_by_a_new_trainer(told, 0) == set(keys)
         with ThreadPoolExecutor() as pool:
-            again = pool.submit(keys_of, restarted, 0)
-            wait_until(lambda: url in (restarted.status()["next"]["blocked"] or ""), "status says why")
-            store.interfere = lambda _request: None
+            again = pool.submit(read_by_a_new_trainer, restarted, 0)
+            try:
+                wait_until(lambda: url in (restarted.status()["next"]["blocked"] or ""), "status says why")
+                time.sleep(10)  # beyond the launch's timeouts
+                assert (again.done(), launch.poll(), (tmp_path / "read").exists()) == (False, None, False)
+            finally:
+                store.interfere = lambda _request: None
         assert launch.exit_code() == 0
     assert again.result() == set(json.loads((tmp_path / "read").read_text())) == set(keys[2:])
 
@@ -89,4 +95,4 @@ def test_a_trainer_that_restarts_with_its_master_lacks_it(up, store, folder, sam
     take_down(url, keys[:2])
     store.interfere = lambda _request: time.sleep(0.1)
     job.restart("m0")
-    assert keys_of(job, 0) == set(keys[2:])
+    assert read_by_a_new_trainer(job, 0) == set(keys[2:])

@@ -5,19 +5,17 @@
 import json
 import shutil
 import subprocess
-import sys
 from contextlib import closing
 
 import pytest
 
 import reshuffle
 from cluster import PATIENCE_S, Nodes, output_of, wait_until, write_corpus
-from open_bugs import bug_shows
-from recipes import TRAINER, command, launch, read, refusal
+from recipes import command, launch, read, refusal
 from reshuffle.torch import Dataset
 from test_corpus_changes import under
 from test_takedown import listing, path, samples, store, take_down, takedown_files, url, visible  # noqa: F401
-from test_takedown_jobs import keys_of, times_out
+from test_takedown_jobs import keys_of
 from web_store import serving
 
 
