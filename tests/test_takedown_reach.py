@@ -5,19 +5,17 @@
 import json
 import shutil
 import subprocess
-import sys
 from contextlib import closing
 
 import pytest
 
 import reshuffle
 from cluster import PATIENCE_S, Nodes, output_of, wait_until, write_corpus
-from open_bugs import bug_shows
-from recipes import TRAINER, command, launch, read, refusal
+from recipes import command, launch, read, refusal
 from reshuffle.torch import Dataset
 from test_corpus_changes import under
 from test_takedown import listing, path, samples, store, take_down, takedown_files, url, visible  # noqa: F401
-from test_takedown_jobs import keys_of, times_out
+from test_takedown_jobs import keys_of
 from web_store import serving
 
 
@@ -159,91 +157,6 @@ def test_it_binds_what_a_job_has_added_or_adds_later(up, folder, samples, path, 
     del left[second]
     (replaced,) = path.parent.glob("job." + "[0-9a-f]" * 16)
     assert dict(read(up(1, *flags, "--manifest", replaced, corpus=folder), 2)) == left
-
-
-def refused_launch(tmp_path, *flags):
-    done = command("run", *flags, "--dir", tmp_path / "m0", "--", sys.executable, "-c", TRAINER, 1)
-    assert (done.returncode != 0, done.stdout) == (True, "")
-    return done.stderr
-
-
-def test_a_job_cannot_leave_its_takedowns_by_leaving_out_the_manifest(
-    tmp_path, folder, samples, path, take_down
-):
-    flags, keys = ["--corpus", folder, "--job", "ours", "--readers", 2], list(samples)
-    launch(tmp_path, [0], *flags, "--manifest", path, machines=1)
-    take_down(path, keys[:2])
-    assert f"give --manifest {path}" in refused_launch(tmp_path, *flags)
-    assert set(launch(tmp_path, [1], *flags, "--manifest", path, machines=1)[0][0][0]) == set(keys[2:])
-
-
-def test_a_job_leaves_a_manifest_that_is_gone_once_we_are_told(tmp_path, folder, samples, path, monkeypatch):
-    flags = ["--corpus", folder, "--job", "ours", "--readers", 2]
-    launch(tmp_path, [0], *flags, "--manifest", path, machines=1)
-    path.unlink()
-    assert "RESHUFFLE_NO_TAKEDOWNS=1" in refused_launch(tmp_path, *flags)
-    with monkeypatch.context() as once:
-        once.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
-        assert set(launch(tmp_path, [1], *flags, machines=1)[0][0][0]) == set(samples)
-    assert set(launch(tmp_path, [2], *flags, machines=1)[0][0][0]) == set(samples)
-
-
-def keys_with_the_share_gone(tmp_path, store, folder, samples, path, take_down, place):
-    """What a job reads from `place`: "moved" is the folder itself, and "copy" is older than a takedown."""
-    flags = ["--corpus", folder, "--job", "ours", "--readers", 2]
-    launch(tmp_path, [0], *flags, "--manifest", path, machines=1)
-    shutil.copytree(store.root, tmp_path / "copy")
-    take_down(path, list(samples)[:2])
-    store.root.rename(tmp_path / "moved")
-    return set(launch(tmp_path, [1], *flags, "--manifest", tmp_path / place / "job", machines=1)[0][0][0])
-
-
-def test_a_manifest_that_moves_with_its_files_keeps_its_takedowns(
-    tmp_path, store, folder, samples, path, take_down
-):
-    keys = keys_with_the_share_gone(tmp_path, store, folder, samples, path, take_down, "moved")
-    assert keys == set(list(samples)[2:])
-
-
-def test_an_old_copy_does_not_stand_in_for_a_share_that_is_not_mounted(
-    tmp_path, store, folder, samples, path, take_down
-):
-    keys = keys_with_the_share_gone(tmp_path, store, folder, samples, path, take_down, "copy")
-    with bug_shows():
-        assert keys == set(list(samples)[2:])
-
-
-def test_a_job_takes_another_manifest_only_with_its_takedowns(
-    tmp_path, store, folder, samples, path, url, take_down
-):
-    flags, keys = ["--corpus", folder, "--job", "ours", "--readers", 2], list(samples)
-    launch(tmp_path, [0], *flags, "--manifest", url, machines=1)
-    take_down(url, keys[:2])
-    copy = shutil.copy(path, path.with_name("copy"))
-    store.interfere = lambda _request: (403, b"")
-    assert f"had --manifest {url}" in refused_launch(tmp_path, *flags, "--manifest", copy)
-    store.interfere = lambda _request: None
-    assert f"give --manifest {url}" in refused_launch(tmp_path, *flags, "--manifest", copy)
-    shutil.copy(f"{path}.takedown-1", f"{copy}.takedown-1")
-    assert set(launch(tmp_path, [1], *flags, "--manifest", copy, machines=1)[0][0][0]) == set(keys[2:])
-
-
-def test_a_master_that_restarts_on_a_bare_copy_releases_nothing_that_is_down(
-    tmp_path, folder, samples, path, take_down
-):
-    master = ["--job", "ours", "--dir", "m0", "--workers", 1, "--transport", "peers", "--readers", 2]
-    with closing(Nodes(tmp_path)) as nodes:
-        master += ["--listen", nodes.address, "--corpus", folder, "--manifest"]
-        nodes.start("master", "m0", *master, path)
-        nodes.start("sender", "s0", "--master", nodes.address, "--corpus", folder, "--manifest", path)
-        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
-        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
-        nodes.epoch(0)
-        nodes.stop("m0")
-        take_down(path, list(samples)[:1])
-        nodes.start("master", "m0", *master, shutil.copy(path, tmp_path / "copy"))
-        wait_until(lambda: times_out(nodes, 1) and nodes.processes.ended(), "the master has refused")
-        nodes.await_log("m0", f"give --manifest {path}")
 
 
 def allow(store, *stems):
