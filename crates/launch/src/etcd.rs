@@ -51,7 +51,9 @@ impl Launch {
             let of_another_job = record.take_if(|it| it.spec.id() != job.id).map(|it| it.roster.launch.id);
             let writer = record.as_ref().map(|it| it.roster.launch.id);
             let predecessor = Predecessor { claim, writer };
-            let unended = predecessor.latest().filter(|&id| Some(id) != of_another_job && rules::must_wait(predecessor.claim.as_ref(), writer));
+            let unended = predecessor.latest().filter(|&id| {
+                Some(id) != of_another_job && rules::must_wait(predecessor.claim.as_ref(), writer)
+            });
             if let Some(awaited) =
                 stranger.objection(self, etcd, unended.map(|id| (job.id, id)), is_strange)?
             {

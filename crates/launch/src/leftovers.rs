@@ -41,7 +41,8 @@ impl Tag {
         let is_tagged = |it: &Pid| {
             let folder = Path::new("/proc").join(it.as_raw_pid().to_string());
             // A process that has ended has limits, and no program.
-            fs::read_to_string(folder.join("limits")).is_ok_and(|it| it.contains(&tag)) && folder.join("exe").read_link().is_ok()
+            fs::read_to_string(folder.join("limits")).is_ok_and(|it| it.contains(&tag))
+                && folder.join("exe").read_link().is_ok()
         };
         // One may start another before it is killed.
         loop {

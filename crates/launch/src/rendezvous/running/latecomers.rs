@@ -147,7 +147,8 @@ impl Running {
             !self.is_full() && it.rank != caller.arrival.rank && own_name != Some(&it.start.worker)
         };
         let holds = self.holders().map(|it| (it, self.hold_of(now, it, caller)));
-        let holds = holds.filter(|(it, hold)| *hold == Hold::Over || *hold == Hold::InDoubt && !is_an_addition(it));
+        let holds =
+            holds.filter(|(it, hold)| *hold == Hold::Over || *hold == Hold::InDoubt && !is_an_addition(it));
         // A machine that was lost long ago has been evicted, and the job waits for the last.
         match holds.max_by_key(|(it, _)| {
             (own_name == Some(&it.start.worker), rival == Some(it.incarnation), it.heard_at)
