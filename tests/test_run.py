@@ -150,6 +150,40 @@ def test_signals_are_passed_on_and_nothing_is_left_running(site, ending):
 
 
 @pytest.mark.usefixtures("corpus")
+def test_the_next_launch_kills_what_is_left_after_run_and_its_keeper_were_killed(site, tmp_path):
+    machine = site.start("a", command=[sys.executable, "-c", LEAVES_AN_ORPHAN])
+    machine.await_line("ready")
+    processes, keeper = machine.processes(), machine.nodes()["keep-command"]
+    [orphan] = [it for it in processes if Path(f"/proc/{it}/cmdline").read_text() == "sleep\x00600\x00"]
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        machine.process.send_signal(number), keeper.send_signal(number)
+    await_end(set(processes) - {orphan})
+    try:
+        shutil.copytree(machine.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock"))
+        assert (site.start("copy", command=["true"]).exit_code(), is_running(orphan)) == (0, True)
+        assert (site.start("a", command=["true"]).exit_code(), is_running(orphan)) == (0, False)
+    finally:
+        if is_running(orphan):
+            orphan.send_signal(signal.SIGKILL)
+
+
+@pytest.mark.usefixtures("corpus")
+def test_a_machine_that_is_signalled_after_the_head_has_left_exits_as_its_command_does(site, tmp_path):
+    saves = "echo saving; until [ $NODE_RANK = 0 -o -e saved ]; do sleep 0.1; done; exit 85"
+    head, other = site.launch(
+        "ab", command=["sh", "-c", f"trap '{saves}' TERM; echo ready; sleep 600 & wait"]
+    )
+    for machine in (head, other):
+        machine.await_line("ready")
+    head.process.terminate()
+    other.await_line("saving")
+    other.process.terminate()
+    time.sleep(1)  # `run` takes the signal while the command still saves.
+    (tmp_path / "saved").touch()
+    assert [head.exit_code(), other.exit_code()] == [85, 85]
+
+
+@pytest.mark.usefixtures("corpus")
 @pytest.mark.parametrize("on_terminal", [False, True], ids=["in a batch job", "on a terminal"])
 def test_the_command_gets_a_signal_once_whoever_else_is_sent_it(site, on_terminal):
     keyboard, terminal = os.openpty()

@@ -25,6 +25,8 @@ mod head_link;
 pub mod protocol;
 mod running;
 mod shares;
+#[cfg(test)]
+mod simulation;
 mod succession;
 #[cfg(test)]
 mod tests;

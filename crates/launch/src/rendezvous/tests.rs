@@ -18,12 +18,12 @@ use super::{
     *,
 };
 
-const JOB: Job = Job { id: JobId([1; 16]), scheme: SchemeKind::Ring };
+pub const JOB: Job = Job { id: JobId([1; 16]), scheme: SchemeKind::Ring };
 const SPARE: FromHead = FromHead::Spare(Vigil { launch: None, command: Vec::new() });
 const LAST_CALL: Duration = Duration::from_secs(30);
 
 /// Machine 0 is the head, and knows its own name as a loopback address.
-fn arrival(number: u64, machines: &str) -> Arrival {
+pub fn arrival(number: u64, machines: &str) -> Arrival {
     let own = |number| if number == 0 { [127, 0, 1, 1] } else { [10, 0, 0, number as u8] };
     Arrival {
         record: None,

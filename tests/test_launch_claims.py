@@ -1,0 +1,182 @@
+"""With etcd, a command runs only while the job's one claim names its `run`."""
+
+import signal
+import subprocess
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+from cluster import wait_until
+from cluster.pids import Pid
+from launches import assert_refused_by_all, finish, train
+from test_launch_fence import Line, await_saves, saver
+
+pytestmark = pytest.mark.usefixtures("corpus")
+
+# The monotonic clock lags by the seconds in the file `slept`, as it does once a machine has been suspended.
+SLEEPING_CLOCK = """
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    unsigned char slept = 0;
+    int outcome = syscall(SYS_clock_gettime, clock, time);
+    int file = syscall(SYS_openat, AT_FDCWD, SLEPT, O_RDONLY | O_CLOEXEC);
+    syscall(SYS_read, file, &slept, 1), syscall(SYS_close, file);
+    if (clock == CLOCK_MONOTONIC) time->tv_sec -= slept;
+    return outcome;
+}
+"""
+
+
+@pytest.fixture
+def line(etcd):
+    yield (line := Line(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port)))
+    line.close()
+
+
+def start(site, host, rank, etcd, command, *flags, machines=2, **options):
+    place = {"NNODES": machines, "NODE_RANK": rank}
+    return site.start(host, "--job", "j", "--etcd", etcd, *flags, command=command, **place, **options)
+
+
+def stop(*machines):
+    for machine in machines:
+        machine.process.terminate()
+    for machine in machines:
+        machine.exit_code()
+
+
+def assert_no_old_save_follows(folder, name):
+    await_saves(folder, name, 40)
+    assert "old" not in (folder / "saves").read_text().split(name, 1)[1]
+
+
+def freeze(machine):
+    """Returns what wakes all of it but the command, which `run` wakes if it gets a permit."""
+    ours = {Pid(machine.process.pid), *machine.nodes().values()}
+    machine.signal_all(signal.SIGSTOP)
+    return lambda: [pid.send_signal(signal.SIGCONT) for pid in ours]
+
+
+def test_of_two_launches_that_start_together_one_waits_for_the_other(site, etcd, tmp_path):
+    etcd.process.send_signal(signal.SIGSTOP)  # so that both look at once
+    launches = {}
+    for hosts in ("ab", "cd"):
+        site.new_port()
+        launches[hosts] = site.launch(hosts, "--job", "j", "--etcd", etcd.url, command=saver(hosts))
+    for head, _ in launches.values():
+        head.await_line("waiting for etcd")
+    etcd.process.send_signal(signal.SIGCONT)
+    first = wait_until(lambda: (path := tmp_path / "saves").exists() and path.read_text(), "one saves")[:2]
+    await_saves(tmp_path, first, 200)
+    assert set((tmp_path / "saves").read_text().split()) == {first}
+    stop(*launches.pop(first))
+    await_saves(tmp_path, *launches, 1)
+
+
+def test_a_launch_that_follows_one_that_was_stopped_in_its_wait_waits_too(site, etcd, line, tmp_path):
+    head = start(site, "a", 0, etcd.url, ["sleep", "600"])
+    lost = start(site, "b", 1, line.address, saver("old"))
+    await_saves(tmp_path, "old", 1)
+    line.is_cut = True
+    lost.process.send_signal(signal.SIGSTOP)  # Its keeper lets the command run until the permit is over.
+    stop(head)
+    (second := start(site, "a", 0, etcd.url, saver("new"), machines=1)).await_line("to stand still")
+    stop(second)
+    third = start(site, "a", 0, etcd.url, saver("new"), machines=1)
+    assert_no_old_save_follows(tmp_path, "new")
+    assert "to stand still" in third.log.read_text()
+
+
+def test_a_launch_waits_for_the_one_that_its_folders_remember_though_etcd_is_empty(site, etcd, tmp_path):
+    head = start(site, "a", 0, etcd.url, ["sleep", "600"])
+    lost = start(site, "b", 1, etcd.url, saver("old"))
+    await_saves(tmp_path, "old", 1)
+    lost.process.send_signal(signal.SIGSTOP)
+    head.cut_power()
+    etcd.wipe()
+    etcd.start()
+    start(site, "a", 0, etcd.url, saver("new"), machines=1)
+    assert_no_old_save_follows(tmp_path, "new")
+
+
+@pytest.mark.parametrize("fate", ["replaced", "evicted"])
+def test_a_machine_that_wakes_after_the_launch_has_ended_without_it_saves_nothing(
+    site, corpus, etcd, tmp_path, fate
+):
+    flags = [
+        "--job",
+        "j",
+        "--etcd",
+        etcd.url,
+        "--masters",
+        2,
+        "--evict-after",
+        "5s" if fate == "evicted" else "10m",
+    ]
+    others = [site.start(host, *flags, NNODES=3, NODE_RANK=rank) for rank, host in enumerate("ab")]
+    lost = site.start("c", *flags, command=saver("old"), NNODES=3, NODE_RANK=2)
+    await_saves(tmp_path, "old", 1)
+    wake, frozen_at = freeze(lost), time.monotonic()
+    if fate == "replaced":
+        others.append(site.start("d", *flags, NNODES=3, NODE_RANK=2))
+    train(others, 0, corpus)
+    time.sleep(max(2, frozen_at + 13 - time.monotonic()))  # Its permit runs out.
+    stop(*others)
+    before = (tmp_path / "saves").read_text()
+    wake()
+    assert_refused_by_all([lost], "another machine has taken this one's place")
+    assert (tmp_path / "saves").read_text() == before
+
+
+def test_a_replaced_machine_that_cannot_ask_the_head_is_waited_out_by_the_next_launch(site, corpus, etcd):
+    head, lost = machines = site.launch("ab", "--job", "j", "--etcd", etcd.url)
+    train(machines, 0, corpus)
+    freeze(lost)
+    train(
+        machines := [head, site.start("c", "--job", "j", "--etcd", etcd.url, NNODES=2, NODE_RANK=1)],
+        1,
+        corpus,
+    )
+    assert "to stand still" not in machines[1].log.read_text()
+    finish(machines)
+    site.launch("ac", "--job", "j", "--etcd", etcd.url)[0].await_line("to stand still")
+
+
+def test_a_machine_that_cannot_reach_etcd_has_its_permit_from_the_leader_even_after_a_wipe(
+    site, etcd, line, tmp_path
+):
+    line.is_cut = True
+    start(site, "a", 0, etcd.url, ["sleep", "600"])
+    start(site, "b", 1, line.address, saver("only"))
+    await_saves(tmp_path, "only", 1)
+    etcd.wipe()
+    etcd.start()
+    await_saves(tmp_path, "only", 320)  # longer than any permit lasts
+
+
+def test_a_master_that_wakes_from_a_suspension_renews_no_permit(site, etcd, line, tmp_path):
+    compiler = [
+        "cc",
+        "-shared",
+        "-fPIC",
+        f'-DSLEPT="{tmp_path}/slept"',
+        "-xc",
+        "-",
+        "-o",
+        tmp_path / "clock.so",
+    ]
+    subprocess.run(compiler, input=SLEEPING_CLOCK, text=True, check=True)
+    old = start(site, "a", 0, line.address, saver("old"), machines=1, LD_PRELOAD=tmp_path / "clock.so")
+    await_saves(tmp_path, "old", 20)
+    wake, frozen_at, line.is_cut = freeze(old), time.monotonic(), True
+    site.new_port()
+    start(site, "b", 0, etcd.url, saver("new"), "--replace", machines=1)
+    await_saves(tmp_path, "new", 1)
+    (tmp_path / "slept").write_bytes(bytes([int(time.monotonic() - frozen_at)]))
+    wake()
+    await_saves(tmp_path, "new", 60)
+    assert_no_old_save_follows(tmp_path, "new")
