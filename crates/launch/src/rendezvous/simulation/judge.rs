@@ -139,7 +139,7 @@ impl World {
         check(!is_stray, || "a command runs after its launch was called clean".into())
     }
 
-    /// Once faults have stopped, every place is filled, and no name or rank twice.
+    /// Once faults have stopped, every place is filled that a machine can be found for, and no name or rank twice.
     pub(super) fn judge_places(&self) -> Result<(), String> {
         let head = self.head.as_ref().ok_or("no head runs")?.incarnation;
         let parts = self.hosts.iter().filter_map(|it| it.part_in(head));
@@ -148,9 +148,11 @@ impl World {
         let names = BTreeSet::from_iter(starts.iter().map(|it| &it.worker)).len();
         let ranks = BTreeSet::from_iter(starts.iter().map(|it| it.rank)).len();
         let counts = [starts.len(), names, ranks];
-        check(counts == [self.most; 3], || {
-            format!("{counts:?} commands, names and ranks fill {} places", self.most)
-        })
+        // A machine that stays for its master is not started again.
+        let staying =
+            self.hosts.iter().flat_map(|it| &it.run).filter(|it| it.command == Command::Failed).count();
+        let places = self.most.min(self.hosts.len() - staying);
+        check(counts == [places; 3], || format!("{counts:?} commands, names and ranks fill {places} places"))
     }
 }
 
