@@ -248,7 +248,9 @@ impl World {
                 {
                     run.set_command(now, Command::Running)
                 }
-                (Command::Running, Some(&ending)) if self.dice.one_in(10) => run.set_command(now, ending),
+                (Command::Running, Some(&ending)) if !is_cut && self.dice.one_in(10) => {
+                    run.set_command(now, ending)
+                }
                 _ => {}
             }
         }
