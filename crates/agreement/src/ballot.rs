@@ -121,7 +121,7 @@ impl<H: Copy + Ord> Ballot<H> {
         }
         let (attendance, grounds) = self.count_answers(base, circumstances)?;
         let (voters, quorum) = attendance.succession(members, grounds)?;
-        let begins_anew = matches!(grounds.word, Some(Word::Begin { .. }));
+        let begins_anew = matches!(grounds.word, Some(Word::Found { .. } | Word::Launch { .. }));
         let era = |number: BallotNumber| (number.launch, number.generation);
         if quorum == Quorum::ByWord && !begins_anew && era(self.number) == era(base.number) {
             return None;

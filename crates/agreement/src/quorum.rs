@@ -36,8 +36,13 @@ pub struct Grounds<'a> {
 pub enum Word {
     /// `--force`: only these voters count, and ledgers may be silent or blank.
     Keep { names: BTreeSet<String> },
-    /// A launch, or the founding of a job. It needs all of these workers, and no earlier voter.
-    Begin { names: BTreeSet<String> },
+    /// The founding of a job. It needs all of these workers.
+    Found { names: BTreeSet<String> },
+    /// A launch. It needs all of these workers and every ledger, but no earlier voter.
+    ///
+    /// Every master of a launch has this word, and only one may use it. A master's own ledger saves its proposal first.
+    /// So any other hears a ledger that has that proposal, or whose promise stops it.
+    Launch { names: BTreeSet<String> },
 }
 
 /// Why a ballot may pass, the strongest reason first.
@@ -159,7 +164,10 @@ impl Attendance {
     fn quorum_of(&self, list: &Voters, count: Count, grounds: Grounds) -> Option<Quorum> {
         match grounds.word {
             None => count.quorum(grounds),
-            Some(Word::Begin { names }) => names.iter().all(|name| self.has(name)).then_some(Quorum::ByWord),
+            Some(Word::Launch { .. }) if !grounds.has_every_ledger => None,
+            Some(Word::Found { names } | Word::Launch { names }) => {
+                names.iter().all(|name| self.has(name)).then_some(Quorum::ByWord)
+            }
             Some(Word::Keep { names }) => count.quorum(grounds).or_else(|| {
                 let mut kept = list.keys().filter(|name| names.contains(*name));
                 kept.all(|name| self.has(name)).then_some(Quorum::ByWord)

@@ -88,8 +88,8 @@ pub struct Record<P> {
 }
 
 impl<P> Record<P> {
-    /// The base of a job's first ballot. Nobody holds it, and it has no voters, so only
-    /// [`Word::Begin`](crate::Word::Begin) passes on it.
+    /// The base of a job's first ballot. Nobody holds it, and it has no voters, so only a founding or a
+    /// launch passes on it.
     pub fn origin(run: RunId, payload: P) -> Self {
         let (number, voters, earlier_voters) = Default::default();
         Self { run, number, voters, earlier_voters, is_committed: true, payload, seal: None }

@@ -105,7 +105,6 @@ impl Launch {
             flags: self.args.worker.clone(),
             interface: self.args.interface.clone(),
             launch: Some(start.launch),
-            rejoins: start.is_late(),
             node: self.follower(Role::Worker, start)?,
             ..Default::default()
         };

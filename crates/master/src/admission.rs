@@ -59,7 +59,7 @@ impl Master {
                 let spec = self.council.current().map(|record| &record.payload.spec);
                 self.director.answer_waiting_sender(now, link, (name, problem), &selection, spec, out)
             }
-            ToMaster::AskStatus => self.director.order(link, Order::Status(Box::new(self.status(now))), out),
+            ToMaster::AskStatus => self.tell_status(now, link, out),
             ToMaster::AskStanding => {
                 self.director.answer_and_close(now, link, Order::Standing(self.standing.clone()), out)
             }

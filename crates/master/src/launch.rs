@@ -1,9 +1,10 @@
 //! A launch: an operator's word that the job is, from now on, on these machines and no others.
 //!
 //! `reshuffle run` gives the master and every worker of a launch the same id, which is higher than that of any
-//! launch before. The master decides nothing until every worker that the launch names is connected, and takes
-//! the latest record that any holder has. One ballot then makes them the members and the voters, however few of the
-//! old ones they are. The roster records that, so it is done once, however often the master restarts.
+//! launch before. The master decides nothing until every worker that the launch names is connected and every
+//! master that they list has answered, and takes the latest record that any of those has. One ballot then makes the
+//! workers the members and the voters, however few of the old ones they are. The roster records that, so it is done
+//! once, however often the master restarts.
 //!
 //! The machines that were left out may still be running. Their nodes are turned away, and what their disks
 //! remember no longer counts, even if they went on to later releases.
@@ -125,9 +126,12 @@ impl Master {
                 )
             }
             _ if self.spec().is_none() => "the master to index the corpus".into(),
-            _ => match self.council.missing_master() {
-                Some((address, false)) if !self.council.has_heard_the_other_masters(now) => {
+            _ => match (self.council.missing_master(), some_of(self.council.slow_savers(now).iter())) {
+                (Some((address, false)), _) => {
                     format!("the master at {} to answer", clipped(address.clone()))
+                }
+                (None, slow) if !slow.is_empty() => {
+                    format!("the disks of {slow}, which fail, hang or are full")
                 }
                 _ => self.awaited_change_files().unwrap_or_else(|| "a master to lead".into()),
             },

@@ -139,7 +139,8 @@ impl Master {
         !self.awaits_init() && !self.doubts_the_unnamed_job()
     }
 
-    /// Whether all the workers that it was started with are there, and every other master that runs has answered.
+    /// Whether all the workers that it was started with are there, and the other masters have answered: for a launch
+    /// all, and otherwise those that run.
     pub(crate) fn hears_all_it_was_given(&self, now: Time) -> bool {
         let given = &self.config.members;
         self.council.has_heard_the_other_masters(now)
@@ -148,7 +149,8 @@ impl Master {
 
     fn word_to_begin(&self, members: &Membership) -> Word {
         let names = self.config.members.names().iter().filter(|name| members.contains(name));
-        Word::Begin { names: BTreeSet::from_iter(names.cloned()) }
+        let names = BTreeSet::from_iter(names.cloned());
+        if self.council.is_launch_pending() { Word::Launch { names } } else { Word::Found { names } }
     }
 
     fn next_motion(&mut self, now: Time) -> Option<(Purpose, Motion)> {
@@ -194,7 +196,7 @@ impl Master {
         let mut waiting =
             self.requests.iter().filter(|(_, it)| !it.is_committed && !matches!(it.wish, Wish::Init));
         let requested = waiting.find_map(|(&link, request)| {
-            let roster = request.wish.applied_to(&base.roster, Some(&base.spec)).ok()?;
+            let roster = request.applied_to(&base)?;
             let word = if is_founding {
                 let may_found = self.may_found() || request.wish.is_forced();
                 Some(

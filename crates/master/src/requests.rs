@@ -7,6 +7,7 @@ use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_wire::{
     control::{CONFIRM_WITHIN, Order, Roster},
     record::Decisions,
+    roster::RequestId,
     status::Status,
 };
 
@@ -24,6 +25,9 @@ const MAY_HAVE_RUN_ELSEWHERE: &str = "nothing was added, since no trainer has ha
 
 pub struct Request {
     pub wish: Wish,
+    pub id: RequestId,
+    /// The roster's last request, as of the status that the operator got first.
+    follows: Option<RequestId>,
     pub made_at: Time,
     /// If so, it may take effect whatever becomes of this master.
     pub was_proposed: bool,
@@ -32,12 +36,35 @@ pub struct Request {
 }
 
 impl Request {
+    /// Whether it is a change of members, and the roster has another since its operator last heard of the job. That
+    /// operator may have given up long ago, so it must say the change again.
+    pub fn is_overtaken(&self, roster: &Roster) -> bool {
+        matches!(self.wish, Wish::Change { .. })
+            && ![self.follows, Some(self.id)].contains(&roster.last_request)
+    }
+
+    /// The roster that it leaves, which names it if it is a change of members.
+    pub fn applied_to(&self, base: &Decisions) -> Option<Roster> {
+        let roster = self.wish.applied_to(&base.roster, Some(&base.spec)).ok()?;
+        match self.wish {
+            _ if self.is_overtaken(&base.roster) => None,
+            Wish::Change { .. } => Some(roster.after(Some(self.id))),
+            _ => Some(roster),
+        }
+    }
+
     pub fn is_a_running_init(&self, now: Time) -> bool {
         matches!(self.wish, Wish::Init) && now < self.made_at + FOUND_WITHIN
     }
 }
 
 impl Master {
+    pub(crate) fn tell_status(&mut self, now: Time, link: LinkId, out: &mut Outbox) {
+        let last_request = self.latest_roster().last_request;
+        self.director.last_request_shown.insert(link, last_request);
+        self.director.order(link, Order::Status(Box::new(self.status(now))), out);
+    }
+
     pub(crate) fn take_request(&mut self, now: Time, link: LinkId, wish: Wish, out: &mut Outbox) {
         if let Some(line) = self.objection_to_wish(now, &wish) {
             return self.director.answer_and_close(now, link, Order::Refused(line), out);
@@ -54,7 +81,13 @@ impl Master {
         if matches!(wish, Wish::Init) && (!self.has_named_record() || is_void()) {
             self.director.set_has_init(true);
         }
-        self.requests.insert(link, Request { wish, made_at: now, was_proposed: false, is_committed: false });
+        let id = RequestId(self.config.id, link.0);
+        let follows =
+            self.director.last_request_shown.remove(&link).unwrap_or(self.latest_roster().last_request);
+        self.requests.insert(
+            link,
+            Request { wish, id, follows, made_at: now, was_proposed: false, is_committed: false },
+        );
     }
 
     fn objection_to_wish(&self, now: Time, wish: &Wish) -> Option<String> {
@@ -146,6 +179,9 @@ impl Master {
             let is_just_founded = matches!(wish, Wish::Init) && request.is_committed;
             return (!is_awaited)
                 .then(|| Order::Status(Box::new(Status { is_just_founded, ..self.status(now) })));
+        }
+        if request.is_overtaken(self.latest_roster()) {
+            return Some(Order::Overtaken);
         }
         let is_informed = self.council.is_leading() || waited >= AWAIT_THE_HOLDERS_FOR;
         if let Some(Err(line)) = self.council.current().map(|record| self.spec_after(wish, &record.payload)) {

@@ -117,3 +117,42 @@ fn workers_that_have_all_been_removed_elect_no_master_with_a_new_member_that_has
         assert_eq!(job.leads(1), !is_wiped);
     }
 }
+
+#[test]
+fn a_delayed_change_does_not_undo_a_later_one_even_if_that_changed_nothing() {
+    for force in [false, true] {
+        let mut job = Job::running(3, 1);
+        let delayed = job.call(0);
+        assert!(job.confirms(0, change(&["w2"], &[], false)));
+        job.request_on(delayed, change(&[], &["w2"], force));
+        job.run_for(5);
+        assert_eq!((job.members(0).len(), job.answer), (3, Some(Order::Overtaken)));
+    }
+}
+
+#[test]
+fn a_delayed_change_does_not_undo_one_that_another_master_has_confirmed() {
+    let mut job = Job::running(3, 2);
+    let delayed = job.call(0);
+    job.paused_master = Some(0);
+    job.route(&[0, 1, 2], Some(1));
+    assert!(job.leads(1) && job.confirms(1, change(&["w2"], &[], false)));
+    job.stop_master(1);
+    job.paused_master = None;
+    job.route(&[0, 1, 2], Some(0));
+    job.request_on(delayed, change(&[], &["w2"], false));
+    assert!(job.leads(0));
+    assert_eq!(job.members(0).len(), 3);
+}
+
+#[test]
+fn releases_and_evictions_overtake_no_change() {
+    let mut job = Job::running(4, 1);
+    let slow = job.call(0);
+    assert!(job.releases(1));
+    job.route(&[3], None);
+    job.ask_for(2);
+    assert!(job.run_until(2 * common::EVICT_AFTER_S, |job| job.members(0).len() == 3));
+    job.request_on(slow, change(&["w4"], &[], false));
+    assert!(job.run_until(5, |job| matches!(job.answer, Some(Order::Status(_)))));
+}

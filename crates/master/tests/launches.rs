@@ -5,7 +5,10 @@ mod common;
 use common::{Job, change, named};
 use reshuffle_master::MasterConfig;
 use reshuffle_plan::Membership;
-use reshuffle_wire::{ballot::Standing, control::LaunchId};
+use reshuffle_wire::{
+    ballot::Standing,
+    control::{BallotNumber, LaunchId, RunId, Term},
+};
 
 /// A job of five is launched on a new master and two of its workers, one of them new.
 fn launched() -> Job {
@@ -87,15 +90,72 @@ fn a_master_whose_launch_was_cut_short_shows_that_launch_and_the_new_workers_tha
 #[test]
 fn a_launch_whose_workers_were_all_wiped_does_not_take_effect_again_while_a_master_is_silent() {
     let mut job = Job::new(MasterConfig { launch: Some(LaunchId(7)), ..named(2) }, 2);
+    assert!(job.leads(0));
     job.stop_master(1);
-    assert!(job.leads(0) && job.confirms(0, change(&[], &["w1"], false)));
+    assert!(job.confirms(0, change(&[], &["w1"], false)));
     job.stop_master(0);
-    job.restart_master(1);
+    job.wipe_master(1);
     job.wipe(&[0, 1]);
-    job.workers.iter_mut().for_each(|worker| worker.info.rejoins = true);
     job.route(&[0, 1], Some(1));
     assert!(!job.leads(1));
     job.restart_master(0);
     job.run_for(5);
     assert_eq!(job.members(1), ["w0"]);
+}
+
+/// The second master of a launch on three workers, of which only the first has run throughout.
+fn standby_after_two_wipes(job: &mut Job) {
+    job.wipe(&[1, 2]);
+    job.route(&[0, 1, 2], Some(1));
+    assert!(!job.leads(1), "the standby has begun the launch again");
+    (job.paused_master, job.are_masters_cut_off) = (None, false);
+    job.run_for(10);
+    assert_eq!(job.members(1), ["w1", "w2"]);
+}
+
+/// The first master has made the launch and removed w0, which has only promised. The standby has saved nothing.
+fn launched_without_a_save_of_w0_or_the_standby() -> Job {
+    let mut job = Job::new(MasterConfig { launch: Some(LaunchId(7)), ..named(3) }, 2);
+    job.workers[0].pauses_at_a_proposal = true;
+    assert!(job.run_until(5, |job| job.workers[0].is_paused));
+    job.route(&[0], None);
+    job.workers[0].is_paused = false;
+    job.stop_master(1);
+    job.ledgers[1].0.borrow_mut().saved = None;
+    assert!(job.leads(0) && job.confirms(0, change(&[], &["w0"], false)));
+    job
+}
+
+#[test]
+fn a_standby_does_not_repeat_a_launch_whose_ballot_a_later_promise_hides() {
+    let mut job = launched_without_a_save_of_w0_or_the_standby();
+    job.are_masters_cut_off = true;
+    job.restart_master(1);
+    // A ballot of the standby's, before it restarted, has replaced the promise that told of the first master's.
+    let promised = job.workers[0].holder.promised();
+    let later = BallotNumber { term: Term(promised.term.0 + 1), master: job.id_of(1), ..promised };
+    job.workers[0].holder.promise(RunId(0), later).unwrap();
+    standby_after_two_wipes(&mut job);
+}
+
+#[test]
+fn a_launch_waits_for_a_silent_standby_and_names_it() {
+    for is_etcd in [false, true] {
+        let mut job = Job::new(MasterConfig { launch: Some(LaunchId(7)), ..named(2) }, 2);
+        job.ledgers.iter().for_each(|ledger| ledger.0.borrow_mut().is_etcd = is_etcd);
+        job.restart_master(0);
+        job.stop_master(1);
+        assert!(!job.leads(0) && job.awaited(0) == "the master at 1 to answer", "{}", job.awaited(0));
+        job.restart_master(1);
+        assert!(job.leads(0));
+    }
+}
+
+#[test]
+fn a_launch_waits_for_a_standby_that_answers_and_saves_no_promise() {
+    let mut job = Job::new(MasterConfig { launch: Some(LaunchId(7)), ..named(2) }, 2);
+    job.ledgers[1].0.borrow_mut().hangs = true;
+    assert!(!job.leads(0) && job.awaited(0).contains("the master at 1"), "{}", job.awaited(0));
+    job.ledgers[1].0.borrow_mut().hangs = false;
+    assert!(job.leads(0));
 }

@@ -25,6 +25,8 @@ use crate::{
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 /// Once a master that does not lead has answered, how long the others are given.
 const AWAIT_A_LEADER: Duration = Duration::from_secs(1);
+/// Of several changes of members that are asked for at once, one is made in each try.
+const MOST_TRIES: usize = 1024;
 
 #[derive(Debug)]
 pub enum OperatorError {
@@ -53,10 +55,27 @@ pub fn ask_among(
     security: &Security,
     timeout: Duration,
 ) -> Result<Status, OperatorError> {
-    let (mut leader, status) = find_leader(masters, is_ours, security, timeout)?;
-    if let ToMaster::AskStatus = request {
-        return Ok(status);
+    for _ in 0..MOST_TRIES {
+        let (leader, status) = find_leader(masters, is_ours, security, timeout)?;
+        if let ToMaster::AskStatus = request {
+            return Ok(status);
+        }
+        if let Some(status) = put_change(leader, &status, masters, request, security, timeout)? {
+            return Ok(status);
+        }
     }
+    Err(OperatorError::Unconfirmed("other changes of the members have kept coming first".into()))
+}
+
+/// Gives nothing if another change has come first, since the master sent that status.
+fn put_change(
+    mut leader: MasterLink,
+    status: &Status,
+    masters: &[String],
+    request: &ToMaster,
+    security: &Security,
+    timeout: Duration,
+) -> Result<Option<Status>, OperatorError> {
     // A standby would take the change, and the job never hear of it. But one that turns workers away may ask for
     // an operator's word, which changes nothing.
     let is_only_a_word = *request == ToMaster::Init
@@ -64,8 +83,8 @@ pub fn ask_among(
     if masters.len() > 1 && !is_only_a_word && !status.leads && status.live_workers() == 0 {
         return Err(OperatorError::Unreachable(format!("{} does, but no worker follows it", leader.address)));
     }
-    // Only one master gets a change: one left waiting at a paused master might be made much later. It goes
-    // over the link that brought the status, so that it cannot reach another that has taken the port since.
+    // The change goes over the link that brought the status. So it cannot reach another master that has taken the port
+    // since, and this one can tell whether it was overtaken on its way.
     ask_one(&mut leader, request, security, timeout + CONFIRM_WITHIN).map_err(|error| match error {
         OperatorError::Unreachable(cause) => OperatorError::Unconfirmed(cause),
         error => error,
@@ -84,9 +103,8 @@ fn find_leader(
     for mut master in masters.iter().map(|address| MasterLink { address: address.clone(), stream: None }) {
         let (answer, security) = (answer.clone(), security.clone());
         reshuffle_threads::spawn(move || {
-            _ = answer.send(
-                ask_one(&mut master, &ToMaster::AskStatus, &security, timeout).map(|status| (master, status)),
-            );
+            let status = ask_one(&mut master, &ToMaster::AskStatus, &security, timeout).transpose();
+            _ = status.map(|status| answer.send(status.map(|status| (master, status))));
         });
     }
     drop(answer);
@@ -117,16 +135,18 @@ fn find_leader(
     best.ok_or(failure)
 }
 
+/// Gives nothing if the request was overtaken.
 fn ask_one(
     link: &mut MasterLink,
     request: &ToMaster,
     security: &Security,
     timeout: Duration,
-) -> Result<Status, OperatorError> {
+) -> Result<Option<Status>, OperatorError> {
     let answer = link.exchange(request, security, timeout);
     let master = &link.address;
     let cause = match answer.map(|body| message::decode(&body)) {
-        Ok(Ok(FromMaster { order: Order::Status(status), .. })) => return Ok(*status),
+        Ok(Ok(FromMaster { order: Order::Status(status), .. })) => return Ok(Some(*status)),
+        Ok(Ok(FromMaster { order: Order::Overtaken, .. })) => return Ok(None),
         Ok(Ok(FromMaster { order: Order::Refused(line), .. })) => return Err(OperatorError::Refused(line)),
         Ok(Ok(FromMaster { order: Order::Unconfirmed(line), .. })) => {
             return Err(OperatorError::Unconfirmed(line));

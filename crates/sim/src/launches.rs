@@ -17,8 +17,6 @@ pub struct Launches {
     pub schedules: BTreeMap<LaunchId, Schedule>,
     /// The launch that each master and worker is started for.
     pub of: BTreeMap<Host, LaunchId>,
-    /// How often each has been started for each launch.
-    pub starts: BTreeMap<(Host, LaunchId), u64>,
     /// When the nodes of earlier launches are stopped.
     pub stale_until: Time,
 }
@@ -40,16 +38,6 @@ impl Launches {
 
     pub fn id_of(&self, node: Host) -> Option<LaunchId> {
         self.of.get(&node).copied()
-    }
-
-    pub fn count_start(&mut self, node: Host) {
-        if let Some(launch) = self.id_of(node) {
-            *self.starts.entry((node, launch)).or_default() += 1;
-        }
-    }
-
-    pub fn has_restarted(&self, node: Host) -> bool {
-        self.id_of(node).is_some_and(|launch| self.starts.get(&(node, launch)) > Some(&1))
     }
 
     pub fn members_for(&self, node: Host) -> Option<&Membership> {

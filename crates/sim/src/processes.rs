@@ -107,7 +107,6 @@ impl Scenario {
             job: self.job.clone(),
             masters: self.master_addresses(),
             launch: self.launches.id_of(Host::Worker(worker)),
-            rejoins: self.launches.has_restarted(Host::Worker(worker)),
             disk: match self.workers[worker] {
                 WorkerSetup { disk_bytes: None, own_spare: Some(spare), .. } => DiskLimit::OwnSpare(spare),
                 WorkerSetup { disk_bytes, .. } => disk_bytes.into(),
@@ -139,7 +138,6 @@ impl Scenario {
 impl World {
     pub fn start(&mut self, host: Host) -> Verdict {
         self.note(format_args!("{host} starts"));
-        self.scenario.launches.count_start(host);
         self.judge.started(host, &self.scenario);
         let identity =
             Identity { name: host.to_string(), incarnation: Incarnation(self.random.any() as u32) };

@@ -102,7 +102,6 @@ impl Victim {
         let config = WorkerConfig {
             job: None,
             launch: None,
-            rejoins: false,
             identity,
             masters,
             disk: Default::default(),

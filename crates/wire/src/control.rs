@@ -131,7 +131,9 @@ pub enum ToMaster {
     Tallies([(u64, Tally); 2]),
     /// From an operator. Answered by `Status`.
     AskStatus,
-    /// From an operator. Answered by `Status` once the change is committed, or else by `Unconfirmed` or `Refused`.
+    /// From an operator. Answered by `Status` once the change is committed, or else by `Unconfirmed`, `Refused` or
+    /// `Overtaken`. It holds only for the roster's [last request](Roster::last_request) as of the `Status` before it on
+    /// that link. So one that a network has delayed cannot undo a later one.
     ChangeMembers {
         add: Vec<String>,
         remove: Vec<String>,
@@ -229,10 +231,6 @@ pub struct WorkerInfo {
     pub disk: DiskLimit,
     /// The launch that it was started for, if any.
     pub launch: Option<LaunchId>,
-    /// The worker is not the first process under its name in that launch, and so may have forgotten that the launch
-    /// took effect.
-    #[serde(default)]
-    pub rejoins: bool,
     /// The identity of its store, which only masters are told. Other workers do hear of its incarnation.
     pub folder_secret: u64,
     pub holder: HolderSummary,
@@ -548,6 +546,8 @@ pub enum Order {
 
     /// To an operator: the change may last or not, for this reason. It can be asked for again.
     Unconfirmed(String),
+    /// To an operator: another change of members has come between the status and this one, which must be asked for again.
+    Overtaken,
     /// To a worker that is about to be turned away: another process has its name.
     NameIsTaken,
     /// To a sender: as `Refused`, since its manifest has not this digest.

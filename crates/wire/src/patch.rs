@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     job_state::{EffectiveLaunch, Release},
     record::{Decisions, JobName, JobRecord},
-    roster::{Roster, WorkerEntry},
+    roster::{RequestId, Roster, WorkerEntry},
     stored::UnknownFields,
 };
 
@@ -62,6 +62,8 @@ type NameChanges = Vec<String>;
 struct RosterChange {
     version: u64,
     launch: EffectiveLaunch,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_request: Option<RequestId>,
     workers: Entries<WorkerEntry>,
 }
 
@@ -80,7 +82,8 @@ impl Patch {
         let (old, new) = (base.map(|base| &base.payload), &record.payload);
         let roster = old.is_none_or(|old| old.roster != new.roster).then(|| {
             let workers = entries(old.map(|old| old.roster.workers()), new.roster.workers());
-            Box::new(RosterChange { version: new.roster.version, launch: new.roster.launch, workers })
+            let Roster { version, launch, last_request, .. } = new.roster;
+            Box::new(RosterChange { version, launch, last_request, workers })
         });
         let release =
             old.is_none_or(|old| (&old.release, old.is_early) != (&new.release, new.is_early)).then(|| {
@@ -129,9 +132,10 @@ impl Patch {
         };
         let home = if self.job.is_some() { self.home.clone() } else { old?.home.clone() };
         let roster = match self.roster.as_deref() {
-            Some(RosterChange { version, launch, workers }) => {
+            Some(RosterChange { version, launch, last_request, workers }) => {
                 Roster::new(*version, *launch, with_entries(old.map(|old| old.roster.workers()), workers))
                     .ok()?
+                    .after(*last_request)
             }
             None => old?.roster.clone(),
         };

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use reshuffle_agreement::MasterId;
 use reshuffle_plan::{Membership, MembershipError};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,9 @@ pub struct Roster {
     /// The version rises with each change of the members.
     pub version: u64,
     pub launch: EffectiveLaunch,
+    /// The last change of members that an operator has asked for, even if it changed nothing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_request: Option<RequestId>,
     workers: Arc<Workers>,
     /// The names whose state is [`WorkerState::Member`]. This is derived from the entries and is not stored, so do not
     /// assign to it: change the entries by [`Self::with_workers`].
@@ -25,8 +29,14 @@ pub struct Roster {
 struct StoredRoster {
     version: u64,
     launch: EffectiveLaunch,
+    #[serde(default)]
+    last_request: Option<RequestId>,
     workers: Workers,
 }
+
+/// The id of the master that took an operator's request, and the number of the link that brought it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId(pub MasterId, pub u64);
 
 pub type Workers = BTreeMap<String, WorkerEntry>;
 
@@ -72,13 +82,19 @@ impl Roster {
     pub fn new(version: u64, launch: EffectiveLaunch, workers: Workers) -> Result<Self, MembershipError> {
         let members = workers.iter().filter(|(_, entry)| entry.state.is_member());
         let members = Membership::new(members.map(|(name, _)| name))?;
-        Ok(Self { version, launch, workers: Arc::new(workers), members })
+        Ok(Self { version, launch, last_request: None, workers: Arc::new(workers), members })
     }
 
     /// The roster with which a job is founded.
     pub fn first(members: Membership) -> Self {
         let workers = members.names().iter().map(|name| (name.clone(), WorkerEntry::default())).collect();
-        Self { version: 1, launch: EffectiveLaunch::default(), workers: Arc::new(workers), members }
+        Self {
+            version: 1,
+            launch: EffectiveLaunch::default(),
+            last_request: None,
+            workers: Arc::new(workers),
+            members,
+        }
     }
 
     #[must_use]
@@ -86,10 +102,16 @@ impl Roster {
         Self { version, ..self }
     }
 
+    #[must_use]
+    pub fn after(self, last_request: Option<RequestId>) -> Self {
+        Self { last_request, ..self }
+    }
+
     /// The roster with these entries. Its version rises if the members differ.
     pub fn with_workers(&self, workers: Workers) -> Result<Self, MembershipError> {
         let new = Self::new(self.version, self.launch, workers)?;
-        Ok(Self { version: self.version + u64::from(new.members != self.members), ..new })
+        let version = self.version + u64::from(new.members != self.members);
+        Ok(Self { version, last_request: self.last_request, ..new })
     }
 
     pub fn workers(&self) -> &Workers {
@@ -126,7 +148,7 @@ impl Roster {
 impl TryFrom<StoredRoster> for Roster {
     type Error = MembershipError;
 
-    fn try_from(StoredRoster { version, launch, workers }: StoredRoster) -> Result<Self, MembershipError> {
-        Self::new(version, launch, workers)
+    fn try_from(stored: StoredRoster) -> Result<Self, MembershipError> {
+        Ok(Self::new(stored.version, stored.launch, stored.workers)?.after(stored.last_request))
     }
 }

@@ -16,7 +16,7 @@ pub struct Protocol {
 ///
 /// A new field of a control message needs no new version if both ends can do without it: see
 /// [`crate::control`]. Any other change to a message or its meaning does.
-pub const NODES: Protocol = Protocol { name: "the nodes' protocol", version: 24 };
+pub const NODES: Protocol = Protocol { name: "the nodes' protocol", version: 25 };
 
 /// Between trainers and their worker. It has its own version, since the Python package is often installed
 /// apart from the nodes.

@@ -17,8 +17,6 @@ pub struct WorkerConfig {
     pub masters: Vec<String>,
     /// The launch that it was started for, if any. Masters of other launches will not have it.
     pub launch: Option<LaunchId>,
-    /// As [`WorkerInfo::rejoins`](reshuffle_wire::control::WorkerInfo::rejoins).
-    pub rejoins: bool,
     pub disk: DiskLimit,
     pub memory: Memory,
     /// Random, and not zero. It becomes the store's identity if the disk is not this worker's own.

@@ -49,7 +49,6 @@ const TICK: Duration = ms(100);
 pub struct Worker {
     name: String,
     launch: Option<LaunchId>,
-    rejoins: bool,
     disk: DiskLimit,
     memory: Memory,
     least_tiled_bytes: u64,
@@ -117,7 +116,6 @@ impl Worker {
         });
         Ok(Self {
             launch: config.launch,
-            rejoins: config.rejoins,
             disk: limit,
             memory,
             least_tiled_bytes: config.least_tiled_bytes,
@@ -467,7 +465,6 @@ impl Machine for Worker {
             RoleInfo::Worker(WorkerInfo {
                 disk: self.disk,
                 launch: self.launch,
-                rejoins: self.rejoins,
                 folder_secret: self.folder_secret,
                 holder: HolderSummary::of(self.record.holder()),
                 course: self.course.clone(),

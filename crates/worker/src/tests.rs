@@ -103,7 +103,6 @@ impl Stage {
         let (data, lease) = Default::default();
         let mut config = WorkerConfig {
             launch: None,
-            rejoins: false,
             job: None,
             identity: Identity { name: "w0".into(), incarnation: Incarnation(1) },
             masters: vec!["m0".into()],

@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
 use reshuffle_agreement::{
-    Ballot, BallotNumber, Circumstances, FolderMark, Holder, MasterId, Numbering, Party, ProcessMark, Record,
-    Seat, Term, Word,
+    Ballot, BallotNumber, Circumstances, FolderMark, Holder, LaunchId, MasterId, Numbering, Party,
+    ProcessMark, Record, Seat, Term, Word,
 };
 
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
 
 /// The master to which a guest shows its record.
 const GUESTS_MASTER: usize = 1;
+const LAUNCH: LaunchId = LaunchId(1);
 
 /// What a master chooses as it proposes.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +48,7 @@ impl Case {
     /// other term too, so there is one state for each rank that the number can have. The lowest comes first.
     pub fn begin(&self, state: &State, master: usize, heard: u16) -> Vec<State> {
         let (mut state, own) = (state.clone(), self.own_ledger(master));
-        let mut numbering = Numbering::new(MasterId(state.new_id()), None);
+        let mut numbering = Numbering::new(MasterId(state.new_id()), self.is_launched.then_some(LAUNCH));
         let latest_copy = number_in(&state.copies[master]);
         if number_in(&state.node(own).holder) < latest_copy {
             // An etcd that is behind the master's copy counts as blank.
@@ -161,7 +162,11 @@ impl Case {
         }
         let attempt = next.attempt_mut(master);
         let names = || each(attempt.names()).map(|name| NAMES[name].to_owned()).collect();
-        let word = self.is_forced.then(|| Word::Keep { names: names() });
+        let word = match self.is_launched && base.number.launch < LAUNCH {
+            true if motion.members + 1 != 1 << self.workers => return None,
+            true => Some(self.word_to_launch(attempt, &base)),
+            false => self.is_forced.then(|| Word::Keep { names: names() }),
+        };
         let has_foreign_ledger = motion.has_foreign_ledger;
         let has_two = self.masters == Masters::Two && !self.is_weak(Weakness::OwnLedgerIsEnough);
         let has_come =
@@ -202,13 +207,24 @@ impl Case {
         self.save(&next, master, self.own_ledger(master))
     }
 
+    fn word_to_launch(&self, attempt: &Attempt, base: &Record<RecordIx>) -> Word {
+        let names = NAMES[..self.workers].iter().map(|&name| name.to_owned()).collect();
+        let has_run = |(seat, _): &(Seat, Phase)| base.voters.values().any(|listed| listed == seat);
+        match self.is_weak(Weakness::AWorkerVouchesForALaunch)
+            && attempt.answers.iter().flatten().any(has_run)
+        {
+            true => Word::Found { names },
+            false => Word::Launch { names },
+        }
+    }
+
     /// Whether these holders, none of which has a record, let the master found the job a second time.
     pub fn founds_again(&self, state: &State, master: usize, asked: u16) -> bool {
         let has_heard_the_other = asked >> self.own_ledger(master + 1) & 1 == 1;
         let begun = self.begin(state, master, asked).pop();
         let Some(mut state) = begun.and_then(|it| self.ask_all(it, master, asked)) else { return false };
         let members = Vec::from_iter(NAMES[..self.workers].iter().map(|&name| name.to_owned()));
-        let word = Word::Begin { names: members.iter().cloned().collect() };
+        let word = Word::Found { names: members.iter().cloned().collect() };
         let circumstances = Circumstances { word: Some(&word), ..Circumstances::default() };
         let Attempt { ballot, latest_copy, .. } = state.attempt_mut(master);
         (has_heard_the_other || self.is_weak(Weakness::AnOldInitFounds))

@@ -43,6 +43,8 @@ pub enum Weakness {
     /// A master reports only its ledger, and not a later record that a guest has shown it.
     ShownRecordsAreNotReported,
     FoldersVouchAsEtcdDoes,
+    /// A launch needs the other ledger only if none of its workers has run throughout.
+    AWorkerVouchesForALaunch,
     FailedSavesCount,
     /// Under etcd, a majority of names goes on without the rest.
     MostNamesAreEnough,
@@ -84,6 +86,8 @@ pub struct Case {
     pub is_forced: bool,
     /// Both masters were given `init` before the job was founded.
     pub has_old_inits: bool,
+    /// Both masters were started for one launch of all the workers, which has yet to take effect.
+    pub is_launched: bool,
     pub weakness: Option<Weakness>,
 }
 
@@ -103,6 +107,7 @@ impl Case {
             least_voters: 1,
             is_forced: false,
             has_old_inits: false,
+            is_launched: false,
             weakness: None,
         }
     }

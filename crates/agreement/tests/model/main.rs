@@ -2,8 +2,8 @@
 //! small jobs and a few ballots. It is bounded, and so no proof.
 //!
 //! The committed records must form one line. Each stands for some decision, so no release has two memberships, and no
-//! confirmed change is lost. At any ballot, an operator may remove the workers that have not answered. Launches are left
-//! out, since each begins a history of its own.
+//! confirmed change is lost. At any ballot, an operator may remove the workers that have not answered. Each launch begins
+//! a history of its own, so a case has one at most, which both masters may begin.
 //!
 //! `make model` searches further, which takes minutes.
 
@@ -38,6 +38,10 @@ fn with_copies(faults: &[(Fault, u8)]) -> Case {
 
 fn with_a_guest(faults: &[(Fault, u8)]) -> Case {
     Case { has_a_guest: true, has_old_inits: true, ..Case::new(Two, faults) }
+}
+
+fn launched(case: Case) -> Case {
+    Case { is_launched: true, ..case }
 }
 
 /// One worker's disk has this fault, and anything happens to the ledgers.
@@ -88,6 +92,13 @@ fn survivable() -> Vec<(Case, bool)> {
         (Case::new(One, &LEDGER_FAULTS), true),
         (Case { is_converted: true, ..Case::new(Two, &WORKER_FAULTS) }, false),
         (Case { is_converted: true, ..Case::new(Two, &WIPES) }, false),
+        (launched(Case::new(Two, &WORKER_FAULTS)), false),
+        (launched(Case::new(Two, &LEDGER_FAULTS)), true),
+        (launched(with_copies(&WORKER_FAULTS)), true),
+        (launched(with_copies(&ALL_PUT_BACK)), false),
+        (launched(one_machine(Two, Wipe)), false),
+        (launched(one_machine(Two, OldDisk)), false),
+        (launched(one_machine(Two, Replacement)), false),
     ]
 }
 
@@ -175,6 +186,7 @@ fn each_rule_is_needed() {
         without(Weakness::OnlyLatestVotersCount, &[]),
         without(Weakness::PromisesAreNotSaved, &[(Restart, 3), (LedgerWipe, 1)]),
         without(Weakness::OwnLedgerCommits, &[]),
+        launched(without(Weakness::AWorkerVouchesForALaunch, &[(Wipe, 2)])),
         Case {
             weakness: Some(Weakness::StandbysAreNotAsked),
             ..with_copies(&[(OldDisk, 2), (OldLedger, 1)])

@@ -120,7 +120,6 @@ pub fn run(args: WorkerSettings) -> Result<()> {
         job,
         masters,
         launch: args.launch,
-        rejoins: args.rejoins,
         disk: args.flags.disk_limit(),
         memory: host::memory(),
         fresh_store_identity: host::random().max(1),

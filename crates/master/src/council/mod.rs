@@ -289,8 +289,8 @@ impl Council {
         let mut listed = BTreeSet::new();
         // etcd speaks for all masters, unless it has been put back along with the workers' disks. So the other masters are
         // asked only while the workers cannot rule that out.
-        let may_be_put_back = self.latest().is_some() && !self.is_launch_pending() && !self.has_warm_quorum();
-        if !self.has_etcd() || may_be_put_back || self.may_repeat_the_launch() {
+        let may_be_put_back = self.is_launch_pending() || self.latest().is_some() && !self.has_warm_quorum();
+        if !self.has_etcd() || may_be_put_back {
             listed.extend(self.remotes.values().filter(counts).flat_map(|remote| &remote.other_masters));
             listed.extend(self.intake.masters_that_may_vouch());
         }

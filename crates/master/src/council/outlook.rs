@@ -97,7 +97,11 @@ impl Council {
     pub fn quorum_for(&self, members: &Membership, is_late: bool, word: Option<&Word>) -> Option<Quorum> {
         let quorum = match word {
             _ if self.is_in_doubt() => return None,
-            Some(Word::Begin { names }) => {
+            Some(Word::Launch { .. }) if self.missing_master().is_some() => {
+                mark!("a launch waits for a silent master");
+                return None;
+            }
+            Some(Word::Found { names } | Word::Launch { names }) => {
                 return (!names.is_empty() && names.iter().all(|name| self.in_reach.has(name)))
                     .then_some(Quorum::ByWord);
             }
@@ -136,38 +140,8 @@ impl Council {
         self.remotes.values().filter(brings_it).filter_map(Remote::name)
     }
 
-    /// Whether the pending launch may have taken effect at another master: no worker has run throughout it, or one that
-    /// is now silent had begun a ballot for it.
-    pub(super) fn may_repeat_the_launch(&self) -> bool {
-        let is_named =
-            |remote: &&Remote| remote.name().is_some_and(|name| self.config.members.contains(name));
-        self.is_launch_pending()
-            && (self.remotes.values().filter(is_named).all(|remote| remote.rejoins)
-                || self.knows_of_a_silent_masters_ballot())
-    }
-
-    /// A launch needs every worker's promise, but can pass without one that is then cut off. That worker has run
-    /// throughout, and only its promise tells of the launch.
-    fn knows_of_a_silent_masters_ballot(&self) -> bool {
-        let Some(peers) = self.other_ledgers() else { return false };
-        let promises = self.remotes.values().map(|remote| remote.summary.promised);
-        let is_known = promises.chain([self.ledger.durable().promised()]).any(|ballot| {
-            Some(ballot.launch) == self.config.launch
-                && ballot.master != self.config.id
-                && !peers.has_heard_from(ballot.master)
-        });
-        mark!(
-            "a launch waits for a silent master that had begun it",
-            is_known && self.missing_master().is_some()
-        );
-        is_known
-    }
-
-    /// Whether every listed master has said what it holds. A first beginning can do without those that do not run.
+    /// Whether every listed master has said what it holds. A founding can do without those that do not run.
     pub fn has_heard_the_other_masters(&self, now: Time) -> bool {
-        if self.may_repeat_the_launch() {
-            return self.missing_master().is_none();
-        }
         self.other_ledgers().is_none_or(|peers| peers.have_had_their_chance(now))
     }
 

@@ -129,10 +129,6 @@ impl Peers {
         self.by_address.values().any(|peer| peer.link == Some(link))
     }
 
-    pub fn has_heard_from(&self, master: MasterId) -> bool {
-        self.by_address.values().any(|peer| peer.answer.as_ref().is_some_and(|it| it.master == master))
-    }
-
     /// Whether that master has answered on another link.
     pub fn is_alias(&self, link: LinkId, master: MasterId) -> bool {
         let others = self.by_address.values().filter(|peer| peer.link != Some(link));

@@ -22,8 +22,6 @@ pub struct Remote {
     pub summary: HolderSummary,
     /// The other masters that a worker lists.
     pub other_masters: Vec<String>,
-    /// As [`WorkerInfo::rejoins`].
-    pub rejoins: bool,
     pub came_at: Time,
     pub heard_at: Time,
     /// When it was asked for its record, until it has sent that.
@@ -60,7 +58,6 @@ impl Remote {
         Self {
             party: Party::Worker { name, seat: seat_of(info.folder_secret, incarnation) },
             other_masters: others.map(|(_, address)| address).collect(),
-            rejoins: info.rejoins,
             ..Self::ledger(now, info.holder)
         }
     }

@@ -200,22 +200,18 @@ impl Council {
                 remotes.filter(|&(&link, remote)| remote.place.is_member && self.has_promised(link));
             return promised.count() == motion.decisions.roster.members.names().len();
         }
-        // Only its promise keeps another master from repeating the launch too.
-        let needs_every_ledger = self.may_repeat_the_launch();
-        !remotes.any(|(&link, it)| {
-            let is_expected = it.is_present && now < it.asked_at + AWAIT_PROMISES_FOR;
-            mark!(
-                "a repeated launch waits for a slow ledger",
-                !is_expected && needs_every_ledger && it.is_ledger() && self.awaits(link)
-            );
-            (is_expected || needs_every_ledger && it.is_ledger()) && self.awaits(link)
-        })
+        !remotes
+            .any(|(&link, it)| it.is_present && now < it.asked_at + AWAIT_PROMISES_FOR && self.awaits(link))
     }
 
     fn propose(&mut self, now: Time, motion: Motion) -> bool {
         let Motion { decisions, word, quorum, needs_every_member } = motion;
         // Under etcd, a master that may be leading elsewhere counts as a ledger that does not answer.
-        let unheard = usize::from(self.missing_master().is_some());
+        // For a launch, so does one whose answer is older than the ballot, since it may have taken effect there since.
+        let is_launch = matches!(word, Some(Word::Launch { .. }));
+        let began_at = self.round.as_ref().map(|round| round.began_at).filter(|_| is_launch);
+        let unheard =
+            usize::from(self.missing_master().is_some() || self.peers.all_answered_since() < began_at);
         let circumstances = Circumstances {
             ledgers: 1 + self.other_ledgers().map_or(unheard, Peers::ledgers),
             has_foreign_ledger: self.other_ledgers().is_some_and(Peers::has_foreign),
@@ -238,6 +234,10 @@ impl Council {
         let Some(proposal) =
             proposal.or_else(|| (quorum != Quorum::Warm).then(|| propose(&mut round.ballot))?)
         else {
+            mark!(
+                "a launch waits for a ledger's promise",
+                is_launch && self.remotes.iter().any(|(&link, it)| it.is_ledger() && self.awaits(link))
+            );
             return false;
         };
         tracing::debug!(number = ?proposal.number, ?quorum, "proposing");

@@ -50,6 +50,7 @@ use reshuffle_plan::{DiskLimit, Epoch, JobSpec, Membership};
 use reshuffle_wire::{
     control::{FromMaster, JobState, Order, RelayAddress, Roster, Term, WorkerInfo},
     frame::Incarnation,
+    roster::RequestId,
     version,
 };
 
@@ -119,6 +120,8 @@ pub struct Director {
     callers: BTreeMap<LinkId, Caller>,
     workers: BTreeMap<String, WorkerSlot>,
     challengers: BTreeMap<LinkId, Applicant>,
+    /// For each link that has asked for the status: the roster's last request at that time.
+    pub last_request_shown: BTreeMap<LinkId, Option<RequestId>>,
     /// Senders and relays.
     nodes: BTreeMap<LinkId, Node>,
     waiting_senders: WaitingSenders,
@@ -158,6 +161,7 @@ impl Director {
             callers: BTreeMap::new(),
             workers: BTreeMap::new(),
             challengers: BTreeMap::new(),
+            last_request_shown: BTreeMap::new(),
             nodes: BTreeMap::new(),
             waiting_senders: WaitingSenders::default(),
             movements: Vec::new(),

@@ -313,6 +313,7 @@ impl Director {
     /// Drops all that was known by way of this link.
     pub fn forget(&mut self, now: Time, link: LinkId) {
         self.challengers.remove(&link);
+        self.last_request_shown.remove(&link);
         if let Some(Caller::Worker(name)) = self.callers.remove(&link) {
             self.movements.push(Movement::WorkerLeft(link));
             match self.workers.get_mut(&name) {

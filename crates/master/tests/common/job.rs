@@ -45,6 +45,7 @@ pub struct Job {
     pub answer: Option<Order>,
     pub now: Time,
     masters: BTreeMap<usize, (Master, Outbox)>,
+    ids: BTreeMap<usize, MasterId>,
     peers: BTreeMap<Port, Peer>,
     unread: Vec<(Port, Option<Bytes>)>,
     last_id: u32,
@@ -72,6 +73,7 @@ impl Job {
             answer,
             now,
             masters,
+            ids: BTreeMap::new(),
             peers,
             unread,
             last_id,
@@ -114,10 +116,15 @@ impl Job {
         self.stop_master(master);
         let id = self.new_id();
         let config = MasterConfig { id: MasterId(id), fresh_run: RunId(id.into()), ..self.config.clone() };
+        self.ids.insert(master, config.id);
         self.masters.insert(
             master,
             (start_master(config, self.spec.clone(), &self.ledgers[master], self.now), Outbox::default()),
         );
+    }
+
+    pub fn id_of(&self, master: usize) -> MasterId {
+        self.ids[&master]
     }
 
     pub fn wipe_master(&mut self, master: usize) {
@@ -200,6 +207,10 @@ impl Job {
         self.status(master).next.and_then(|next| next.blocked).unwrap_or_default()
     }
 
+    pub fn awaited(&self, master: usize) -> String {
+        self.status(master).next.map(|next| next.waiting_for).unwrap_or_default()
+    }
+
     /// Whether it does after five seconds.
     pub fn leads(&mut self, master: usize) -> bool {
         self.run_for(5);
@@ -219,6 +230,18 @@ impl Job {
 
     pub fn request(&mut self, master: usize, request: ToMaster) {
         let port = self.connect(master, Peer::Operator).unwrap();
+        self.request_on(port, request);
+    }
+
+    /// Asks for the status, as an operator does first, and returns the link for the request that follows.
+    pub fn call(&mut self, master: usize) -> Port {
+        let port = self.connect(master, Peer::Operator).unwrap();
+        self.request_on(port, ToMaster::AskStatus);
+        self.tick();
+        port
+    }
+
+    pub fn request_on(&mut self, port: Port, request: ToMaster) {
         self.unread.push((port, Some(body_of(&request))));
         self.answer = None;
     }

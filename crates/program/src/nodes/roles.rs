@@ -189,9 +189,6 @@ pub struct WorkerSettings {
     /// The worker's job may have no name, though --dir has no record. `reshuffle up` gives this
     #[arg(long, hide = true)]
     pub allow_unnamed: bool,
-    /// That launch has started this worker before. `reshuffle run` gives this
-    #[arg(long, requires = "launch", hide = true)]
-    pub rejoins: bool,
     /// Erase dropped samples from what this machine has staged, by the first of these manifests that is the job's.
     /// Those of additions may also lie beside the last. `reshuffle run` gives this
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser(), hide = true)]

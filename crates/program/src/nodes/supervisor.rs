@@ -127,15 +127,8 @@ impl Node {
             }
             (Err(error), _) => format!("{error:#}"),
         };
-        self.restart_at(now + self.pause);
+        self.state = State::Down { until: now + self.pause };
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);
         Ok(Some(format!("{line}; starting {} again", self.settings.name())))
-    }
-
-    fn restart_at(&mut self, until: Instant) {
-        if let NodeSettings::Worker(worker) = &mut self.settings {
-            worker.rejoins = worker.launch.is_some();
-        }
-        self.state = State::Down { until };
     }
 }

@@ -49,7 +49,7 @@ fn the_other_nodes_flags_come_back_as_they_were_typed() {
     assert_round_trips::<WorkerSettings>(&[
         &format!(
             "--name w1 --dir /w --disk 9 --trust-hashes-for 0.25 --allow-group {ports} --new-seed 3 --launch 7 \
-             --allow-unnamed --rejoins --erase-by=/b --erase-by=/a --erase-under /staged {FOLLOWER}"
+             --allow-unnamed --erase-by=/b --erase-by=/a --erase-under /staged {FOLLOWER}"
         ),
         "--name w0 --dir=-w --own-spare 0.5 --direct-writes-from 9 --master a:1",
     ]);

@@ -311,6 +311,10 @@ impl BallotWatch {
                 .iter()
                 .find(|name| members.contains(name) && !turnout.workers.contains_key(*name));
             ensure!(absent.is_none(), "launch: {master} does not wait for {absent:?}");
+            ensure!(
+                self.launch.is_none() || turnout.has_every_ledger,
+                "launch: {master} does not wait for every ledger"
+            );
             return Ok(Basis::Beginning {
                 had_every_ledger: turnout.has_every_ledger,
                 is_forced: self.setting.changes.iter().any(|it| it.is_forced && it.is_in(members)),

@@ -74,6 +74,7 @@ fn binds(order: &Order) -> bool {
             | Order::NameIsTaken
             | Order::Status(_)
             | Order::Unconfirmed(_)
+            | Order::Overtaken
             | Order::Launch(_)
             | Order::Standing(_)
             | Order::Ping { .. }

@@ -123,10 +123,7 @@ fn may_fork(ballots: &[&Entry], parted_at: BallotNumber, records: &Records) -> b
             Basis::Force { had_every_ledger } | Basis::Beginning { had_every_ledger, is_forced: true } => {
                 !had_every_ledger || both_were_wiped || overrules_half(entry)
             }
-            // Nothing was left of the job. Outside a launch, only an operator who knows that founds it without a master.
-            Basis::Beginning { had_every_ledger, is_forced: false } => {
-                let is_a_launch = entry.record.number.launch > LaunchId(0);
-                both_were_wiped && (had_every_ledger || !is_a_launch) || overrules_half(entry)
-            }
+            // Nothing was left of the job. Only an operator who knows that founds it without a master, and no launch does.
+            Basis::Beginning { is_forced: false, .. } => both_were_wiped || overrules_half(entry),
         })
 }
