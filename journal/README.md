@@ -122,6 +122,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A launch has a name](a-launch-has-a-name.md): the folder of `--job`, and when an earlier launch is waited for
 - [Machines and processes](machines-and-processes.md): what launchers' variables count
 - [A launch is an operator's act](a-launch-is-an-act.md): going on with a minority of the machines
+- [A launch needs every ledger](a-launch-needs-every-ledger.md): so that no second master begins it again
 - [One line on every machine](one-line-on-every-machine.md): `reshuffle run`
 - [One recipe under every scheduler](one-recipe-under-every-scheduler.md): Slurm and systemd
 - [Waiting instead of exiting](waiting-instead-of-exiting.md): faults that need an operator

@@ -362,6 +362,17 @@ BUGS = {
             "BTreeSet::from_iter(names.take(1).cloned())",
         ),
     ],
+    "launch without every ledger": [
+        ("master/src/motions.rs", "{ Word::Launch { names } }", "{ Word::Found { names } }")
+    ],
+    "launch from an older record than a holder has": [
+        (BALLOT, "record > Some(base.number) =>", "record > Some(base.number) && word.is_none() =>"),
+        (
+            "master/src/council/intake.rs",
+            "theirs.rank() > ours.rank() &&",
+            "theirs.rank() > ours.rank() && !self.is_launch_pending() &&",
+        ),
+    ],
     "admit a worker of an earlier launch": [
         (LAUNCH, "theirs < recorded.max(own.unwrap_or_default())", "theirs.0 == 0")
     ],
@@ -479,6 +490,8 @@ FOR_THE_SIMULATION_ONLY = {
     "fetch for a read what the stream is about to bring",
     "leave a missed sample until the stream ends",
     "launch before all have come",
+    "launch without every ledger",
+    "launch from an older record than a holder has",
     "admit a worker of an earlier launch",
     "launch again when the master restarts",
     "keep a release from before a launch",

@@ -31,6 +31,7 @@ from cluster import (
     wait_until,
     write_corpus,
 )
+from open_bugs import bug_shows
 
 EVICT_AFTER_S = 4
 EVICTING = ("--evict-after", f"{EVICT_AFTER_S}s")
@@ -579,6 +580,34 @@ def test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back(up
     assert part is None or list(part.members) == cluster.workers
 
 
+def test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader(up, tmp_path):
+    """The former leader sees just what it would after a power cut, if the job had only shrunk."""
+    cluster, rest = up(3, *NAMED), ["w1", "w2"]
+    standby, folder = describe_second_master(cluster), flag(cluster, "w0", "--dir")
+    cluster.restart("m1")
+    list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
+    cluster.epoch(0)
+    cluster.command("members", "remove", *rest)
+    cluster.kill("m0")
+    wait_until(lambda: status_of(cluster, "m1").get("leads"), "the standby leads")
+    cluster.restart("m0")
+    with contextlib.suppress(shutil.Error):  # The worker runs, and may rename a file meanwhile.
+        shutil.copytree(folder, tmp_path / "old", ignore=shutil.ignore_patterns("*.sock"))
+    add = [cluster.program, "members", standby, "add", *rest]
+    wait_until(lambda: subprocess.call(add) == 0, "the rest are added back")
+    cluster.epoch(1)
+    for name in ("m1", *cluster.workers):
+        cluster.kill(name)
+    for name in ("m1", "w0"):
+        shutil.rmtree(flag(cluster, name, "--dir"))
+    shutil.copytree(tmp_path / "old", folder)
+    for name in ("m1", "w0"):
+        cluster.restart(name)
+    [part] = slices_within(cluster, 1, ["w0"], 30)
+    with bug_shows():
+        assert part is None or list(part.members) == cluster.workers
+
+
 def test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_wiped(up):
     """The former leader sees a power cut in a job that has only shrunk, which has taken two disks."""
     cluster, grown = up(3, *NAMED), ["w0", "w2"]
@@ -900,6 +929,25 @@ def test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_u
     for name in ("w1", "w2"):
         cluster.restart(name)
     assert_whole(cluster.epoch(1, rest), corpus)
+
+
+def test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_back_on_an_old_disk(
+    up, tmp_path
+):
+    cluster, removed = up(4), ["w2", "w3"]
+    cluster.epoch(1)
+    for name in removed:
+        cluster.kill(name)
+    snapshot_the_head(cluster, tmp_path)
+    cluster.command("members", "remove", *removed, "--force")
+    cluster.epoch(3, ["w0", "w1"])
+    for name in ("m0", "r0", "s0", "w0", "w1"):
+        cluster.kill(name)
+    for name in removed:
+        cluster.restart(name)
+    restore_the_head(cluster, tmp_path)
+    with bug_shows():
+        assert not any(slices_within(cluster, 1, ["w0"], 20))
 
 
 def test_a_worker_that_is_lost_before_any_epoch_is_asked_for_is_evicted(up):

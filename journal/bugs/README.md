@@ -290,6 +290,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`up` added a worker back too late](masters/up-added-a-worker-back-too-late.md)
 - [A new master named a step that does not exist](masters/a-step-to-the-start-of-epoch-0.md)
 - [A standby repeated a launch that a silent master had begun](masters/a-standby-repeated-a-launch.md)
+- [A change of members that had given up undid a later one](masters/a-delayed-change-undid-a-later-one.md)
 
 ## Launches
 

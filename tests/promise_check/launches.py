@@ -583,8 +583,8 @@ def nodes_of(role, hosts):
 
 
 def standby_missed_the_launch(site):
-    """The standbys sleep through a launch. They wake once its master is silent and every worker is wiped,
-    and must not make that launch take effect again.
+    """The standbys sleep as a launch begins, which may hold it up, and again once it has taken effect. They
+    wake when its master is silent and every worker is wiped, and must not make it take effect again.
     """
     preempted(site, signal.SIGKILL)
     standbys, others = {}, [host for host in site.hosts if host != site.head]
@@ -595,7 +595,14 @@ def standby_missed_the_launch(site):
             standbys.update(dict.fromkeys(found, host))
         return len(standbys) == site.settings["masters"] - 1
 
-    if until(are_all_paused, LAUNCH_TIMEOUT_S) and site.goes_on():
+    def begins_once_they_wake():
+        time.sleep(5)
+        send(standbys, signal.SIGCONT)
+        has_begun = site.goes_on()
+        send(standbys, signal.SIGSTOP)
+        return has_begun
+
+    if until(are_all_paused, LAUNCH_TIMEOUT_S) and begins_once_they_wake() and site.goes_on():
         site.note("fault", what="wipe workers", hosts=site.hosts)
         addresses = site.addresses().split(",")
         send(leader := nodes_of("master", [site.head]), signal.SIGSTOP)

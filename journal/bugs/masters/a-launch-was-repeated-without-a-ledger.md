@@ -8,6 +8,6 @@
 
 **Fix.** Such a ballot waits for every ledger's promise. The wait only takes ballots away from those that the model allows.
 
-**Test.** `a_launch_is_repeated_only_with_the_promise_of_every_ledger`.
+**Test.** `a_launch_takes_effect_only_with_the_promise_of_every_ledger`.
 
 **Cost.** A standby whose disk hangs holds that ballot up, as a silent one already did.

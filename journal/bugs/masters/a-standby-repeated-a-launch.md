@@ -15,5 +15,15 @@ Masters that merely compete hear each other, so they can still begin without a t
 **Cost.** With no etcd, if a launch's first master dies for good between asking for promises and its proposal, the standby cannot begin that launch. It must be launched again.
 A master that restarts in that moment has a new id, so the launch then needs every listed master.
 
-**What may be left.** A reviewer named two narrower variants, which nobody has reproduced in 12,000 seeds of launches. A master's answer counts for 2.5 s, within which it could commit, fall silent, and have its workers wiped.
-And a holder keeps only its latest promise, so a third master's ballot can hide the first one's. The whole cure is to remember every master that has begun the launch, and to require its ledger's promise.
+## Two more ways
+
+**Found by** a reviewer of that fix, and shown on real processes by a tester of launches.
+
+**How they showed.** Epoch 0 had two memberships, and a confirmed removal was undone. In one, the first master's answer still counted for 2.5 s after it had committed and fallen silent.
+In the other, the standby's own ballot had replaced the promise that told of the first master's.
+
+**Cause.** Whether a launch needed every ledger was still inferred from what the workers lacked.
+
+**Fix.** [It always does](../../a-launch-needs-every-ledger.md). Both inferences are gone.
+
+**Tests.** `a_standby_does_not_repeat_a_launch_whose_ballot_a_later_promise_hides` and the two tests after it in `crates/master/tests/launches.rs`, and the launched cases of the model.

@@ -69,7 +69,7 @@ impl Supervisor {
         for node in &mut self.nodes {
             if change(&mut node.settings) {
                 node.died_at = Some(Instant::now());
-                node.restart_at(Instant::now());
+                node.state = State::Down { until: Instant::now() };
             }
         }
     }
