@@ -8,7 +8,7 @@ Under `--mix` the job's `Schedule` follows, after a "|".
 """
 
 import zlib
-from base64 import b64encode
+from base64 import b64decode, b64encode
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -16,6 +16,7 @@ from itertools import islice, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from reshuffle._as_saved import require_as_saved
 from reshuffle._mixes import Schedule
 from reshuffle._slice import Slice
 from reshuffle.errors import StateMismatch
@@ -34,6 +35,13 @@ class Addition(NamedTuple):
     samples: int
     epoch: int
     digest: int
+    # Its slot, which keys its order: how many sources and samples had been added before it, here or in the trunk.
+    sources_before: int
+    samples_before: int
+
+    @property
+    def content(self) -> tuple[int, int, int, int]:
+        return self.source, self.samples, self.epoch, self.digest
 
 
 class Changes(NamedTuple):
@@ -53,7 +61,10 @@ class Changes(NamedTuple):
             if ";" not in stamp:
                 return cls(int(stamp or 0))
             added, (drops,), witnesses = (filter(None, it.split(",")) for it in stamp.split(";")[:3])
-            additions = tuple(Addition(*map(int, it.split(":"))) for it in added)
+            additions: tuple[Addition, ...] = ()
+            for fields in ([*map(int, it.split(":"))] for it in added):
+                slot = fields[4:] or (len(additions), sum(it.samples for it in additions))
+                additions += (Addition(*fields[:4], *slot),)
             dropped, digest = map(int, drops.split(":"))
             samples = dropped + sum(it.samples for it in additions)
             return cls(samples, additions, dropped, digest, tuple(map(int, witnesses)))
@@ -103,16 +114,20 @@ class ChangeWatch:
         saved, own = Changes.parse(self._unchecked), Changes.parse(native.stamp)
         if self._loaded_epochs is not None:
             saved = saved.read_within(self._loaded_epochs)
+            _check_begun_sources(saved, own)
         may_have_drops = saved.dropped < own.dropped and native.has_dropped_all(list(saved.witnesses))
         has_drops = _make_up(native.drops, saved) or (
-            may_have_drops and len(saved.witnesses) == saved.dropped
+            may_have_drops
+            and (len(saved.witnesses) == saved.dropped or _has_listed(part, self._unchecked, saved))
         )
         if may_have_drops and not has_drops:
-            raise StateMismatch(
-                f"the state was saved after {saved.dropped} samples had been dropped. This job has dropped "
-                "some of those together with others, so it cannot show that it lacks none. Launch with one "
-                "of its earlier machines, or on empty disks repeat the state's drops before any others"
+            require_as_saved(
+                f"all of the {saved.dropped} samples that had been dropped, and this job has dropped some of "
+                "those together with others",
+                "each of them has been dropped from this job too, or taken down",
+                "repeat the state's drops first",
             )
+            has_drops = True
         if not (has_drops and saved.samples <= own.samples and saved.by_source() <= own.by_source()):
             known = own.samples if own.samples < saved.samples else "other changes"
             raise StateMismatch(
@@ -174,6 +189,32 @@ def listed_in(stamp: str) -> ListedDrops:
     return [(int(digest), code) for digest, code in drops]
 
 
+def _check_begun_sources(saved: Changes, own: Changes) -> None:
+    """Under mixes a source goes on where it left off, so it must have the same samples in the same order."""
+    namesakes = {it.source: it for it in own.additions}
+    for begun in saved.additions:
+        # The mixes decide the epoch, and a source that is missing is the caller's to report.
+        if (now := namesakes.get(begun.source, begun)._replace(epoch=begun.epoch)) == begun:
+            continue
+        if now.content != begun.content:
+            raise StateMismatch(
+                f"the state has begun to read an added source of {begun.samples} samples, and this job has "
+                f"{now.samples} others under its name. In a new job, add just the files that it had then, "
+                "and add newer ones under another name"
+            )
+        raise StateMismatch(
+            "the state has begun to read an added source that this job reads in another order. In a new "
+            "job, repeat every `reshuffle corpus add` of the state's job, in their order"
+        )
+
+
+def _has_listed(part: Slice, stamp: str, saved: Changes) -> bool:
+    """Whether the stamp lists all of its dropped samples, and the job has dropped those."""
+    listed = listed_in(stamp)
+    is_whole = bool(listed) and listed[-1][0] == saved.digest
+    return is_whole and all(part._native.holes_of(b64decode(code)) is not None for _, code in listed)
+
+
 def _make_up(totals: Sequence[tuple[int, int]], saved: Changes) -> bool:
     """Whether some of a job's drops are just the saved ones. `totals` has the count and digest after each."""
     totals, wanted = [(0, 0), *totals], (saved.dropped, saved.digest)
@@ -200,8 +241,8 @@ def unstamped(state: Mapping[str, Any]) -> tuple[dict[str, Any], str]:
 
 def order_of(part: Slice) -> int:
     """A digest of the additions that an epoch has. A source's order depends on the epoch that it joined."""
-    additions = Changes.parse(part._native.stamp).additions
-    return zlib.crc32(repr([tuple(it) for it in additions if it.epoch <= part.epoch]).encode())
+    additions = sorted(Changes.parse(part._native.stamp).additions, key=lambda it: it.sources_before)
+    return zlib.crc32(repr([it.content for it in additions if it.epoch <= part.epoch]).encode())
 
 
 def check_order(part: Slice, steps: int | None, order: int | None) -> None:

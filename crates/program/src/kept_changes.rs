@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest};
 use reshuffle_master::identity::{self, Job};
-use reshuffle_plan::{JobSpec, SchemeKind};
+use reshuffle_plan::{JobSpec, SchemeKind, grid::Slot};
 use reshuffle_wire::{
     record::{JobKey, JobName},
     status::CorpusPaths,
@@ -160,6 +160,22 @@ impl KeptChanges {
     pub fn look_up(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>, CorpusError> {
         self.catch_up()?;
         self.job(filed_as(job), spec)
+    }
+
+    /// The slot in which a branch must read this source, if not in the next of its own: that of the first job which has
+    /// added it to the same corpus. Its checkpoints then hold in the branch, whatever else either has added.
+    pub fn slot_for(
+        &mut self,
+        spec: &JobSpec,
+        name: &str,
+        digest: [u8; 32],
+    ) -> Result<Option<Slot>, CorpusError> {
+        let Some(grid) = spec.grid.as_ref().filter(|it| it.schedule.is_some()) else { return Ok(None) };
+        self.catch_up()?;
+        let own = Slot { number: grid.sources_of(&spec.sizes).len(), first_id: spec.sizes.samples() };
+        let jobs = self.entries().map(|it| &it.1.settings).filter(|it| it.id() == spec.id());
+        let slots = Vec::from_iter(jobs.filter_map(|it| it.slot_of(name, digest)));
+        Ok(slots.first().copied().filter(|_| !slots.contains(&own)))
     }
 
     /// As [`Self::look_up`], once the files durably have all of these changes.

@@ -166,7 +166,13 @@ impl World {
                 name: "added".into(),
                 weight: Weight::ONE,
                 sizes: corpus.sizes_of(1),
-                addition: Addition { digest: [1; 32], samples, flags: Vec::new(), extends: Vec::new() },
+                addition: Addition {
+                    digest: [1; 32],
+                    samples,
+                    flags: Vec::new(),
+                    extends: Vec::new(),
+                    read_as: None,
+                },
                 sources_before: 1,
                 not_before: 0,
             }

@@ -124,8 +124,13 @@ mod tests {
         let first = JobSpec::of_sizes(SchemeKind::Grid, 1.0, sizes.clone());
         let mut spec = JobSpec { corpus: [2; 32], grid: Some(GridSpec::new(1, 0)), ..first };
         for (sources_before, &(name, digest)) in (1..).zip(additions) {
-            let addition =
-                Addition { digest: [digest; 32], samples: 10, flags: Vec::new(), extends: Vec::new() };
+            let addition = Addition {
+                digest: [digest; 32],
+                samples: 10,
+                flags: Vec::new(),
+                extends: Vec::new(),
+                read_as: None,
+            };
             let (name, sizes) = (name.into(), sizes.clone());
             let change = CorpusChange::Add {
                 name,

@@ -929,7 +929,13 @@ fn a_sample_of_an_addition_that_no_record_tells_of_does_not_pass_for_one_of_the_
         name: "next".into(),
         weight: Weight::ONE,
         sizes: SizeProfile::of(1, |_| 1),
-        addition: Addition { digest: [1; 32], samples: 1, flags: Vec::new(), extends: Vec::new() },
+        addition: Addition {
+            digest: [1; 32],
+            samples: 1,
+            flags: Vec::new(),
+            extends: Vec::new(),
+            read_as: None,
+        },
         sources_before: 1,
         not_before: 0,
     };

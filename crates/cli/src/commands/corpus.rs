@@ -16,6 +16,7 @@ use reshuffle_plan::{
 use reshuffle_program::{
     corpus::{SelectionFlags, named_source},
     job_corpus::JobManifests,
+    kept_changes::KeptChanges,
     logging,
     pinning::ManifestPlace,
     reached::Reached,
@@ -209,7 +210,9 @@ impl Args {
         };
         let (sizes, digest) = (manifest.sizes().clone(), manifest.digest());
         let flags = corpus.to_args()?.into_iter().chain(verdicts.to_args()).collect();
-        let addition = Addition { digest, samples: sizes.samples(), flags, extends };
+        let slot = |place| KeptChanges::beside(&place).slot_for(&job.spec, name, digest);
+        let read_as = job.manifests.pinned().cloned().map_or(Ok(None), slot).context("nothing was added")?;
+        let addition = Addition { digest, samples: sizes.samples(), flags, extends, read_as };
         let what = if job.grid.added().any(|(source, it)| source.name == name && it.digest == digest) {
             format!(
                 "{name} has no file that is new to the job; its last {} samples were added earlier",

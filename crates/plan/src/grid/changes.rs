@@ -19,6 +19,17 @@ pub struct Addition {
     pub flags: Vec<String>,
     /// The addition has only the files that these earlier sources lack.
     pub extends: Vec<usize>,
+    /// Under `--mix`, where another job had this source, if this one has it elsewhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_as: Option<Slot>,
+}
+
+/// A source's place among a job's sources. It keys all of the source's permutations, and checkpoints count its ids from
+/// there. So a branch that has other sources before it takes over the slot that it has in the trunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    pub number: usize,
+    pub first_id: u64,
 }
 
 /// Samples that have become holes.
@@ -133,6 +144,16 @@ impl GridSpec {
         self.sources.iter().filter(|source| source.added_at.is_some()).zip(&self.additions)
     }
 
+    /// One for each of [`Self::sources_of`].
+    pub fn slots(&self, sizes: &SizeProfile) -> Vec<Slot> {
+        let mut additions = self.additions.iter();
+        let slot = |(number, (source, ids)): (usize, (Source, std::ops::Range<u64>))| {
+            let taken_over = source.added_at.and_then(|_| additions.next()?.read_as);
+            taken_over.unwrap_or(Slot { number, first_id: ids.start })
+        };
+        self.sources_of(sizes).into_iter().enumerate().map(slot).collect()
+    }
+
     /// Drops those samples of each set that it has not dropped yet. A set comes with its [`Removal::from_epoch`].
     fn remove(&mut self, sets: impl IntoIterator<Item = (SampleSet, Epoch)>, after_serial: u64) {
         let mut earlier = None::<FxHashSet<SampleId>>;
@@ -158,6 +179,38 @@ impl JobSpec {
 
     pub fn additions(&self) -> &[Addition] {
         self.grid.as_ref().map_or(&[], |grid| &grid.additions)
+    }
+
+    /// Each with its source's name.
+    pub fn named_additions(&self) -> Vec<(String, Addition)> {
+        self.grid
+            .iter()
+            .flat_map(GridSpec::added)
+            .map(|(source, it)| (source.name.clone(), it.clone()))
+            .collect()
+    }
+
+    /// The slot of the source that was added with this name and manifest.
+    pub fn slot_of(&self, name: &str, digest: [u8; 32]) -> Option<Slot> {
+        let grid = self.grid.as_ref()?;
+        let slots = grid.slots(&self.sizes).into_iter().skip(grid.sources.len() - grid.additions.len());
+        grid.added()
+            .zip(slots)
+            .find(|((source, it), _)| source.name == name && it.digest == digest)
+            .map(|it| it.1)
+    }
+
+    /// Gives each sample the id by which checkpoints know it: that in its source's [`Slot`].
+    pub fn ids_in_slots(&self) -> impl Fn(SampleId) -> SampleId + use<> {
+        let mut moved = Vec::new();
+        if let Some(grid) = &self.grid {
+            let ids = grid.sources_of(&self.sizes).into_iter().map(|it| it.1);
+            moved.extend(ids.zip(grid.slots(&self.sizes)).filter(|(ids, slot)| ids.start != slot.first_id));
+        }
+        move |id| match moved.iter().find(|(ids, _)| ids.contains(&id.0)) {
+            Some((ids, slot)) => SampleId(slot.first_id.wrapping_add(id.0 - ids.start)),
+            None => id,
+        }
     }
 
     pub fn removals(&self) -> &[Removal] {
@@ -228,7 +281,7 @@ impl JobSpec {
     pub fn additions_shared_with(&self, other: &Self) -> usize {
         let [own, theirs] = [self, other].map(|it| {
             let added = it.grid.iter().flat_map(GridSpec::added);
-            added.map(|(source, addition)| (&source.name, source.weight, addition.digest))
+            added.map(|(source, addition)| (&source.name, source.weight, addition.digest, addition.read_as))
         });
         own.zip(theirs).take_while(|(own, theirs)| own == theirs).count()
     }

@@ -16,7 +16,7 @@ pub struct DroppedCells {
     pub later: Vec<Vec<u64>>,
     /// What [`StepTable::most_holes`] was before each of the `released`.
     pub most_holes_before: Vec<u32>,
-    /// The sample of each of those cells, in their order.
+    /// The sample of each of those cells, in their order, by [the id that checkpoints know](JobSpec::ids_in_slots).
     samples: Vec<SampleId>,
 }
 
@@ -30,7 +30,7 @@ impl DroppedCells {
         let (whole, mut samples) = (Grid::new(&spec.as_of(0)), Vec::new());
         let holes = dropped_among(&whole, epoch, table, removals, table.holes.iter().copied());
         Self {
-            released: by_removal(removals, holes.into_iter(), &mut samples),
+            released: by_removal(spec, removals, holes.into_iter(), &mut samples),
             later: Vec::new(),
             most_holes_before: whole.most_holes_before(epoch, removals),
             samples,
@@ -47,7 +47,7 @@ impl DroppedCells {
                 first => dropped_among(&Grid::new(&latest.as_of(0)), epoch, table, removals, 0..first),
             };
             let all = passed.into_iter().chain(table.filled_cells().zip(slice.iter().copied()));
-            cells.later = by_removal(removals, all, &mut cells.samples);
+            cells.later = by_removal(latest, removals, all, &mut cells.samples);
         }
         cells
     }
@@ -87,6 +87,7 @@ fn dropped_among(
 
 /// Also adds their samples to `samples`.
 fn by_removal(
+    spec: &JobSpec,
     removals: &[Removal],
     cells: impl Iterator<Item = (u64, SampleId)>,
     samples: &mut Vec<SampleId>,
@@ -97,7 +98,7 @@ fn by_removal(
             lists[number].push((cell, sample));
         }
     }
-    samples.extend(lists.iter().flatten().map(|it| it.1));
+    samples.extend(lists.iter().flatten().map(|it| it.1).map(spec.ids_in_slots()));
     lists.iter().map(|list| list.iter().map(|it| it.0).collect()).collect()
 }
 

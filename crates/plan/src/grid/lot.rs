@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use super::{Band, BandIx, LotPace, Reader, Shape, Tick, Weight};
+use super::{Band, BandIx, LotPace, Reader, Shape, Slot, Tick, Weight};
 use crate::{Epoch, Permutation, Place, RandomKey, SampleId};
 
 /// Ticks wrap here, so that a braid's start fits a signed number. To the workers that is a jump.
@@ -47,6 +47,8 @@ pub struct Content {
     /// The source's place among the job's sources.
     pub source: usize,
     pub ids: Range<u64>,
+    /// The source's slot, with the id that the lot's first sample has there.
+    pub slot: Slot,
     pub weight: Weight,
     /// The epoch in which its first pass begins.
     pub first_epoch: Epoch,
@@ -110,7 +112,7 @@ impl Lot {
             (rows, bands) = (rows + count * shape.rows(), bands + count);
         }
         assert_eq!(rows, content.rows(readers));
-        let key = RandomKey::new(seed, "grid").with(content.ids.start);
+        let key = RandomKey::new(seed, "grid").with(content.slot.first_id);
         let (of_readers, of_places) = (Permutation::new(key, readers), Permutation::new(key, rows * readers));
         Self { key, readers, of_readers, first_band, of_places, content, runs, bands, dropped: Vec::new() }
     }

@@ -36,7 +36,7 @@ use std::ops::Range;
 use self::choice::{Copies, Reading, share_disk};
 pub use self::{
     band::{Band, Braids},
-    changes::{Addition, CorpusChange, OrderKey, Removal, TakenDrops},
+    changes::{Addition, CorpusChange, OrderKey, Removal, Slot, TakenDrops},
     dealing::Dealing,
     drops::DroppedCells,
     lot::{Arrangement, Content, Lot, Whereabouts},
@@ -105,7 +105,7 @@ impl Grid {
             let weighed = joined.iter().map(|(it, ids)| (sizes.estimate_range(ids.clone()), it.weight));
             copies.extend(share_disk(&Vec::from_iter(weighed), rounds, spec.spare));
         }
-        for (source, (listed, ids)) in sources.into_iter().enumerate() {
+        for (source, ((listed, ids), slot)) in sources.into_iter().zip(settings.slots(&sizes)).enumerate() {
             let (weight, first_epoch) =
                 (listed.weight, settings.first_epoch_of(&listed).unwrap_or(Epoch::MAX));
             let arrangement = match Reading::new(weight, rounds).cuts_passes {
@@ -113,12 +113,15 @@ impl Grid {
                 true => Arrangement::Scattered,
                 false => Arrangement::BySize,
             };
-            let lots = Vec::from_iter(spec::cut_into(ids, most_samples));
+            let lots = Vec::from_iter(spec::cut_into(ids.clone(), most_samples));
+            let first_id = ids.start;
             let rows = Vec::from_iter(lots.iter().map(|ids| (ids.end - ids.start).div_ceil(readers.into())));
             let mut paces =
                 settings.schedule.iter().flat_map(|it| LotPace::of_lots(&it.pace_of(&listed.name), &rows));
             for ids in lots {
-                let content = Content { source, ids, weight, first_epoch, pace: paces.next(), arrangement };
+                let slot = Slot { first_id: slot.first_id.wrapping_add(ids.start - first_id), ..slot };
+                let content =
+                    Content { source, ids, slot, weight, first_epoch, pace: paces.next(), arrangement };
                 grid.add_lot(spec.seed, content, &sizes, copies[source]);
             }
         }

@@ -52,14 +52,17 @@ impl<'a> Order<'a> {
     pub(super) fn new(grid: &'a Grid, epoch: Epoch) -> Self {
         let (key, rounds) = (grid.order_key.with(epoch), grid.rounds as usize);
         let (mut decks, mut turns, mut delivered) = (Vec::new(), 0, Vec::new());
-        for lots in grid.lots.chunk_by(|one, other| one.content().source == other.content().source) {
+        let mut sources =
+            Vec::from_iter(grid.lots.chunk_by(|one, other| one.content().source == other.content().source));
+        sources.sort_by_key(|lots| lots[0].content().slot.number);
+        for lots in sources {
             let mut read = Vec::from_iter(lots.iter().map(|lot| lot.read_in(epoch, grid.rounds).into_iter()));
             let first_turn = turns;
             for round in 0..grid.rounds {
                 let mut parts = Vec::from_iter(read.iter_mut().flat_map(Iterator::next).flatten());
                 parts.sort_by_key(|(pass, _)| pass.tick);
                 for parts in parts.chunk_by(|(one, _), (other, _)| one.tick == other.tick) {
-                    let key = key.with(round.into()).with(lots[0].content().source as u64);
+                    let key = key.with(round.into()).with(lots[0].content().slot.number as u64);
                     let deck = Deck::new(turns, round, key.with(parts[0].0.tick), parts);
                     turns += deck.of_rows.size();
                     decks.push(deck);

@@ -99,7 +99,13 @@ fn live(seed: u64) {
             name: format!("new{launch}"),
             weight: Weight::ONE,
             sizes: SizeProfile::of_rising(samples, |_| 9000),
-            addition: Addition { digest: [launch; 32], samples, flags: Vec::new(), extends: Vec::new() },
+            addition: Addition {
+                digest: [launch; 32],
+                samples,
+                flags: Vec::new(),
+                extends: Vec::new(),
+                read_as: None,
+            },
             sources_before,
             not_before: 0,
         };

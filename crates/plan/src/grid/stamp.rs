@@ -1,5 +1,7 @@
 //! What trainers are told of a job's `corpus add` and `drop`, so that their checkpoints can name those changes.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use super::{SampleSet, Source};
@@ -17,6 +19,8 @@ pub struct ChangeSummary {
     ///
     /// Its form is `ADDITIONS;COUNT:DIGEST;WITNESSES`, with commas in each list. An addition is
     /// `NAME:SAMPLES:EPOCH:DIGEST`, with a digest for the name and the first epoch that reads it, as trainers count.
+    /// One that has taken over another job's [`Slot`](super::Slot) goes on with `:NUMBER:FIRST_ID`, both counted from the
+    /// slot of a first addition.
     /// The witnesses are ids of dropped samples, by which a job with more drops can show that it has these too.
     pub stamp: String,
     /// The count and the digest of the dropped samples after each removal. Neither depends on how they were grouped.
@@ -32,20 +36,37 @@ impl ChangeSummary {
         let Some(grid) = spec.grid.as_ref().filter(|_| spec.has_changed_corpus()) else {
             return Self::default();
         };
+        let first =
+            Vec::from_iter(grid.sources.iter().filter(|it| it.added_at.is_none()).map(|it| it.samples));
+        let (first_number, first_id) = (first.len(), first.iter().sum());
         let additions = grid.added().map(|(source @ Source { name, samples, weight, .. }, addition)| {
             let epoch =
                 i128::from(grid.first_epoch_of(source).unwrap_or(NEVER)) - i128::from(grid.epoch_offset);
             let content = digest(weight.millionths().into(), &addition.digest);
-            format!("{}:{samples}:{epoch}:{content}", digest(0, name.as_bytes()))
+            let slot = addition.read_as.map_or(String::new(), |it| {
+                format!(
+                    ":{}:{}",
+                    it.number.saturating_sub(first_number),
+                    it.first_id.saturating_sub(first_id)
+                )
+            });
+            format!("{}:{samples}:{epoch}:{content}{slot}", digest(0, name.as_bytes()))
         });
+        let in_slots = spec.ids_in_slots();
+        let removals = Vec::from_iter(grid.removals.iter().map(|it| {
+            match grid.additions.iter().any(|it| it.read_as.is_some()) {
+                true => Cow::Owned(it.samples.iter().copied().map(&in_slots).collect()),
+                false => Cow::Borrowed(&it.samples),
+            }
+        }));
         let (mut count, mut sum, mut drops, mut witnesses) = (0, 0_u64, Vec::new(), Vec::new());
-        for removal in &grid.removals {
-            count += removal.samples.len() as u64;
-            sum = removal.samples.iter().fold(sum, |sum, id| sum.wrapping_add(mix(id.0)));
+        for removal in &removals {
+            count += removal.len() as u64;
+            sum = removal.iter().fold(sum, |sum, id| sum.wrapping_add(mix(id.0)));
             drops.push((count, sum));
         }
         // Small removals come first, so that each has its share of the witnesses and the large ones get the rest.
-        let mut sets = Vec::from_iter(grid.removals.iter().map(|it| &it.samples));
+        let mut sets = Vec::from_iter(&removals);
         sets.sort_by_key(|it| it.len());
         for (done, set) in sets.iter().enumerate() {
             let share = (WITNESSES - witnesses.len()).div_ceil(sets.len() - done).min(set.len());
@@ -59,7 +80,7 @@ impl ChangeSummary {
                 .iter()
                 .map(|it| it.from_epoch.saturating_sub(grid.epoch_offset))
                 .collect(),
-            codes: grid.removals.iter().map(|it| it.samples.code().into()).collect(),
+            codes: removals.iter().map(|it| it.code().into()).collect(),
         }
     }
 

@@ -78,6 +78,7 @@ fn every_shape_decodes_from_a_fill_at_any_tick_within_its_disk() {
             let content = Content {
                 source: 0,
                 ids: ids.clone(),
+                slot: super::Slot { number: 0, first_id: ids.start },
                 weight: Weight::ONE,
                 first_epoch: 0,
                 pace: None,
