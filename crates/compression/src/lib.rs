@@ -46,6 +46,11 @@ pub fn compress(key: &[u8], sample: &[u8]) -> Option<Vec<u8>> {
     (is_worthwhile || is_compressed(key, sample)).then(|| [&tag(key)[..], &frame].concat())
 }
 
+/// What [`compress`] gives for this key, from what it gave for another.
+pub fn under_another_key(key: &[u8], stored: &[u8]) -> Vec<u8> {
+    [&tag(key)[..], &stored[TAG_BYTES..]].concat()
+}
+
 /// False for keys that are neither a row's (`a.jsonl#7`) nor a compressed shard's entry's (`a.tar.gz/7`).
 pub fn may_be_compressed(key: &[u8]) -> bool {
     let mut folders = key.rsplit(|&byte| byte == b'/').skip(1);

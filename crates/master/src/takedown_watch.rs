@@ -40,7 +40,7 @@ pub struct Look {
     /// The digest of the job's manifest or view.
     pub corpus: [u8; 32],
     /// The sources that the job has added, which may have the same bytes.
-    pub additions: Vec<Addition>,
+    pub additions: Vec<(String, Addition)>,
     /// A ballot waits for it, so it should take one request.
     pub is_urgent: bool,
     /// The look must tell a denial from a missing file, whatever that takes.
@@ -142,7 +142,7 @@ impl Master {
             has_own_place,
             original: None,
             corpus,
-            additions: self.known_additions().into(),
+            additions: self.known_additions(),
             is_urgent,
             is_thorough,
             number,
@@ -236,8 +236,8 @@ impl Master {
     }
 
     /// The additions of the record, and any that it is about to take in.
-    fn known_additions(&self) -> &[Addition] {
-        self.council.complete_settings().or(self.spec()).map_or(&[], JobSpec::additions)
+    fn known_additions(&self) -> Vec<(String, Addition)> {
+        self.council.complete_settings().or(self.spec()).map(JobSpec::named_additions).unwrap_or_default()
     }
 
     fn note_failed_look(&mut self, now: Time, failure: LookFailure) {

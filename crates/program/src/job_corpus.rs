@@ -34,7 +34,7 @@ impl AddedSource {
     /// An added source has a folder of its own, since staging deletes the copies that its manifest does not list.
     pub fn staging_path(&self, root: Option<PathBuf>) -> PathBuf {
         let shared = CorpusSpec { staging_root: root, ..self.corpus.clone() }.staging_path();
-        shared.with_added_extension(suffix(self.manifest.digest()))
+        shared.with_added_extension(added_extension(self.manifest.digest()))
     }
 }
 
@@ -116,7 +116,7 @@ impl JobManifests {
     pub fn keep_beside(&self, first: &ManifestPlace, more: Option<&Manifest>) -> Result<()> {
         let home = first.through_links().pop().expect("a manifest has a place");
         for added in self.added.iter().map(|it| &it.manifest).chain(more) {
-            let place = home.beside(&suffix(added.digest()));
+            let place = home.beside(&added_extension(added.digest()));
             if place.open_existing().is_err() {
                 ensure!(
                     self.is_at(first),
@@ -158,7 +158,7 @@ impl JobManifests {
         let kept = firsts
             .iter()
             .flat_map(ManifestPlace::through_links)
-            .map(|it| it.beside(&suffix(addition.digest)));
+            .map(|it| it.beside(&added_extension(addition.digest)));
         for place in cached.map(ManifestPlace::Path).into_iter().chain(kept) {
             match place.open_privately() {
                 Ok(manifest) if manifest.digest() == addition.digest => return Ok(Some(manifest)),
@@ -187,7 +187,7 @@ impl JobManifests {
     fn places_of(&self, digest: [u8; 32]) -> impl Iterator<Item = ManifestPlace> {
         let firsts =
             [self.own_place()].into_iter().chain(self.pinned.iter().flat_map(ManifestPlace::through_links));
-        firsts.map(move |first| first.beside(&suffix(digest)))
+        firsts.map(move |first| first.beside(&added_extension(digest)))
     }
 
     /// Indexes the files of `corpus` that the job lacks. Its `inherited` globs need match nothing.
@@ -320,9 +320,10 @@ fn adding<T>(
 }
 
 fn cached_path(corpus: &CorpusSpec, digest: [u8; 32]) -> PathBuf {
-    corpus.default_manifest_path().with_added_extension(suffix(digest))
+    corpus.default_manifest_path().with_added_extension(added_extension(digest))
 }
 
-fn suffix(digest: [u8; 32]) -> String {
+/// What an added source's manifest has after the name of the job's own.
+pub fn added_extension(digest: [u8; 32]) -> String {
     format!("added-{:016x}", u64::from_be_bytes(digest.as_chunks().0[0]))
 }

@@ -13,11 +13,11 @@ use reshuffle_plan::{
 use crate::{
     change_files::{ChangeFiles, Kind},
     indexing::outlasting_outages,
-    job_corpus::JobManifests,
+    job_corpus::{JobManifests, added_extension},
     kept_changes::is_read_only,
     logging,
     pinning::ManifestPlace,
-    takedowns_found::{find_all, note_all, place_of_former},
+    takedowns_found::{find_all, note_all, open_by_digest, place_of_former},
 };
 
 /// Over all takedowns of a manifest. It bounds the files, and so the time that every launch spends on them.
@@ -170,9 +170,9 @@ impl Takedowns {
         &self,
         first: Vec<SampleSet>,
         own: &Path,
-        additions: &[Addition],
+        additions: &[(String, Addition)],
     ) -> Result<TakenDrops, CorpusError> {
-        let of_added = |addition: &Addition| {
+        let of_added = |(name, addition): &(String, Addition)| {
             let missing = || {
                 CorpusError::unusable(
                     "the manifest of a source that the job has added".into(),
@@ -182,8 +182,9 @@ impl Takedowns {
             };
             let places = [ManifestPlace::Path(own.into()), self.manifest.clone()];
             let added = JobManifests::added_beside(&places, addition)?.ok_or_else(missing)?;
-            let found = Takedown::find_all(&self.all(), &added, &|_| None)?.into_iter();
-            Ok((addition.digest, found.map(|it| it.samples).filter(|it| !it.is_empty()).collect()))
+            let mut found = self.samples_in(&added.added_as(name), true)?;
+            found.retain(|it| !it.is_empty());
+            Ok((addition.digest, found))
         };
         let added = additions.iter().filter(|_| !self.is_empty()).map(of_added);
         Ok(TakenDrops { first, added: added.collect::<Result<_, CorpusError>>()? })
@@ -191,43 +192,75 @@ impl Takedowns {
 
     /// The settings of a job that began with this manifest or view, with all of its takedowns.
     pub fn bind(&self, spec: &JobSpec, manifest: &Manifest) -> Result<JobSpec, CorpusError> {
-        let drops = self.with_added(self.drops(manifest)?, manifest.path(), spec.additions())?;
+        let drops = self.with_added(self.drops(manifest)?, manifest.path(), &spec.named_additions())?;
         Ok(spec.clone().with_takedowns(&drops.in_job(spec), 0))
     }
 
     /// Tells the manifest which samples are taken down. Returns each takedown's, by their ids in the whole manifest.
     pub fn apply_to(&self, manifest: &Manifest) -> Result<Vec<SampleSet>, CorpusError> {
-        let found = find_all(&self.all(), manifest.whole(), &self.home)?;
-        self.rule_out_rewritten(&found, manifest.whole())?;
-        let in_whole = Vec::from_iter(found.into_iter().map(|it| it.samples));
+        let in_whole = self.samples_in(manifest.whole(), false)?;
         manifest.allow_for_takedowns(&in_whole);
         Ok(in_whole)
     }
 
-    /// Nothing shows whether such a sample is meant, until it is taken down too. A later takedown of its key has said so.
-    fn rule_out_rewritten(&self, found: &[TakenSamples], whole: &Manifest) -> Result<(), CorpusError> {
+    /// Each takedown's samples. Fails if nothing shows whether another sample is meant, until that is taken down too. A
+    /// later takedown of its key has said so.
+    fn samples_in(&self, whole: &Manifest, is_added: bool) -> Result<Vec<SampleSet>, CorpusError> {
         let all = self.all();
+        let found = find_all(&all, whole, &self.home)?;
         for (number, TakenSamples { rewritten, .. }) in found.iter().enumerate() {
             let open = rewritten.retaining(|&id| !found.iter().any(|it| it.samples.has(id)));
-            let open = all[number + 1..].iter().try_fold(open, |open, it| it.unnamed_among(whole, &open))?;
-            let Some(&first) = open.first() else { continue };
-            let (more, former) = (open.len() - 1, place_of_former(&self.home, all[number].made_on()));
-            let more = if more == 0 { String::new() } else { format!(", as do {more} more") };
-            let unless = match former.is_shown_absent() {
-                true => format!(
-                    " (if other samples have only moved up, copy the manifest that it was taken down from to {former}, \
-                     and run `reshuffle index` again)"
-                ),
-                false => String::new(),
-            };
-            return Err(CorpusError::unusable(
-                format!("the key {}", quoted(&whole.label(first)?.key)),
-                format!("was taken down from {}, and has other bytes now{more}{unless}", self.manifest),
-                "if it is the same sample, repeat its takedown on this manifest. If it is a new one, give its file \
-                 another name, and index again",
-            ));
+            let later = &all[number + 1..];
+            // One on another manifest says nothing of an added sample, whose bytes stay as they were.
+            let open = later
+                .iter()
+                .filter(|_| !is_added)
+                .try_fold(open, |open, it| it.unnamed_among(whole, &open))?;
+            if !open.is_empty() {
+                return Err(self.unclear(whole, is_added, all[number], &open)?);
+            }
         }
-        Ok(())
+        Ok(found.into_iter().map(|it| it.samples).collect())
+    }
+
+    fn unclear(
+        &self,
+        whole: &Manifest,
+        is_added: bool,
+        takedown: &Takedown,
+        samples: &SampleSet,
+    ) -> Result<CorpusError, CorpusError> {
+        let more =
+            if samples.len() == 1 { String::new() } else { format!(", as do {} more", samples.len() - 1) };
+        let unless = match open_by_digest(&self.home, takedown.made_on())? {
+            Some(_) => String::new(),
+            None => format!(
+                " (if other samples have only moved up, copy the manifest that it was taken down from to {}, and run \
+                 `reshuffle index` again)",
+                place_of_former(&self.home, takedown.made_on())
+            ),
+        };
+        let is_replaced = self.home.open_privately().is_ok_and(|it| it.digest() != whole.digest());
+        let own = match is_added {
+            true => Some(self.home.beside(&added_extension(whole.digest()))),
+            false => is_replaced.then(|| place_of_former(&self.home, whole.digest())),
+        };
+        let remedy = match own {
+            Some(_) => "repeat its takedown under just that key, with that file as --manifest",
+            None => {
+                "if it is the same sample, repeat its takedown on this manifest. If it is a new one, give its file \
+                 another name, and index again"
+            }
+        };
+        let now = own.map_or("now".into(), |place| format!("in {place}"));
+        Ok(CorpusError::unusable(
+            format!("the key {}", quoted(&whole.label(samples[0])?.key)),
+            format!(
+                "seems to have been taken down from {}, and has other bytes {now}{more}{unless}",
+                self.manifest
+            ),
+            remedy,
+        ))
     }
 
     /// The samples of the `whole` manifest that have the bytes of one of these, and are not taken down.

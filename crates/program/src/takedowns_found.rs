@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     change_files::{decode, encode},
+    job_corpus::added_extension,
     pinning::ManifestPlace,
 };
 
@@ -51,11 +52,19 @@ fn search(
     whole: &Manifest,
     home: &ManifestPlace,
 ) -> Result<Vec<TakenSamples>, CorpusError> {
-    let open = |digest| {
-        let places = [place_of_former(home, digest), home.clone()];
-        places.iter().flat_map(ManifestPlace::open_privately).find(|it| it.digest() == digest)
-    };
-    Takedown::find_all(takedowns, whole, &open)
+    Takedown::find_all(takedowns, whole, &|digest| open_by_digest(home, digest))
+}
+
+/// The manifest at `home`, one that it has replaced, or that of an added source. It fails only if a store does not answer.
+pub fn open_by_digest(home: &ManifestPlace, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
+    for place in [place_of_former(home, digest), home.beside(&added_extension(digest)), home.clone()] {
+        match place.open_privately() {
+            Ok(manifest) if manifest.digest() == digest => return Ok(Some(manifest)),
+            Err(error) if error.is_transient() => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(None)
 }
 
 fn at_hand(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Option<TakenSamples> {
@@ -68,7 +77,8 @@ fn at_hand(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Optio
 }
 
 fn name_of(takedown: &Takedown, whole: &Manifest) -> String {
-    let mut hasher = blake3::Hasher::new();
+    // The notes of 0.5.0 have other names, since it missed some samples.
+    let mut hasher = blake3::Hasher::new_derive_key("reshuffle found 2");
     hasher.update(&whole.digest()).update(&takedown.made_on()).update(takedown.marks_as_text().as_bytes());
     format!("found-{:.32}", hasher.finalize().to_hex())
 }

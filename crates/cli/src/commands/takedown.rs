@@ -7,11 +7,16 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, bail};
-use reshuffle_corpus::{CorpusError, KeyList, Manifest, manifest_cache, quoted};
+use anyhow::{Result, anyhow, bail, ensure};
+use clap::builder::{OsStringValueParser, TypedValueParser};
+use reshuffle_corpus::{
+    CorpusError, Inspector, KeyList, Location, Manifest, NamedSource, Sources, manifest_cache, quoted,
+};
 use reshuffle_plan::grid::SampleSet;
 use reshuffle_program::{
-    job_corpus::JobManifests,
+    corpus::named_source,
+    flags,
+    job_corpus::{JobManifests, added_extension},
     logging,
     pinning::ManifestPlace,
     takedowns::{BEYOND_THE_CAP, MOST_KEYS, Refused, Takedowns},
@@ -27,9 +32,16 @@ pub struct Args {
     /// A file with one key a line, bare or as `reshuffle slice` prints it, or Parquet with a column `key`
     #[arg(long, value_name = "FILE")]
     keys: PathBuf,
+    /// Where the samples are. Only a manifest that 0.3.0 or earlier began needs it, and only if an error asks
+    #[arg(long, value_parser = flags::location())]
+    corpus: Option<Location>,
+    /// In place of --corpus: each of the manifest's sources
+    #[arg(long, value_name = "NAME=PATH_OR_URL")]
+    #[arg(value_parser = OsStringValueParser::new().try_map(named_source))]
+    source: Vec<NamedSource>,
 }
 
-pub fn run(Args { manifest: place, keys }: Args) -> Result<()> {
+pub fn run(Args { manifest: place, keys, corpus, source }: Args) -> Result<()> {
     let mut list = KeyList::open("--keys", &keys)?;
     if matches!(&place, ManifestPlace::Path(path) if is_a_working_copy(path)) {
         bail!(Refused(format!(
@@ -39,10 +51,11 @@ pub fn run(Args { manifest: place, keys }: Args) -> Result<()> {
     }
     let mut listed = HashMap::new();
     let after_tabs = read_distinct_keys(&mut list, &mut listed)?;
-    let whole = place.check_kind(None, place.open_privately()?)?;
+    let (place, whole) = open(place)?;
     let manifests = JobManifests::new(whole.clone(), None, None);
     manifests.rule_out_keys_after_tabs(&list, after_tabs)?;
     let samples = find(&manifests, listed, &list)?;
+    learn_missing_hashes(&whole, &samples, corpus, source)?;
     let mut takedowns = Takedowns::read(&place)?;
     check_copies(&whole, &takedowns.other_copies(&whole, &samples)?, &list)?;
     let new = takedowns.add(&whole, &samples).map_err(|error| match error.is::<Refused>() {
@@ -54,6 +67,67 @@ pub fn run(Args { manifest: place, keys }: Args) -> Result<()> {
     // The takedown is kept, whether or not that can be said.
     _ = writeln!(stdout(), "took down {new} samples of {place}{earlier}");
     Ok(())
+}
+
+/// The place beside which jobs look for takedowns, and the manifest that has the keys. That of an added source lies
+/// beside its job's.
+fn open(place: ManifestPlace) -> Result<(ManifestPlace, Manifest)> {
+    let whole = place.check_kind(None, place.open_privately()?)?;
+    let text = place.to_string();
+    let first = text.strip_suffix(&format!(".{}", added_extension(whole.digest())));
+    Ok(match first.and_then(ManifestPlace::recorded_as) {
+        // Its keys lack the name that each job gives the source, so they must match no other manifest's.
+        Some(first) => (first, whole.added_as(".")),
+        None => (place, whole),
+    })
+}
+
+/// Reads the samples that an old manifest could not find again under another key.
+fn learn_missing_hashes(
+    whole: &Manifest,
+    samples: &SampleSet,
+    corpus: Option<Location>,
+    sources: Vec<NamedSource>,
+) -> Result<()> {
+    let ids = whole.lacking_hashes_for(samples)?;
+    let (mut read, mut unread) = (Vec::new(), Vec::new());
+    for (&id, cached) in ids.iter().zip(whole.read_from_the_cache(&ids)) {
+        match cached {
+            Some(sample) => read.push(sample),
+            None => unread.push(whole.label(id)?.key),
+        }
+    }
+    if let Some(first) = unread.first() {
+        ensure!(
+            corpus.is_some() || !sources.is_empty(),
+            Refused(format!(
+                "0.3.0 or earlier began this manifest, so samples such as {} must be read to be known under other keys; \
+                 give its --corpus, or each --source",
+                quoted(first)
+            ))
+        );
+        let mixture = || Sources::new(sources).map(Location::Mixture).map_err(|line| anyhow!(line));
+        let mut inspector = Inspector::with_manifest(&corpus.map_or_else(mixture, Ok)?, whole, None)?;
+        // In this order few files are read twice.
+        unread.sort_by_key(|key| {
+            (
+                key.iter().rposition(|it| !it.is_ascii_digit()).map(|at| key[..at].to_vec()),
+                key.len(),
+                key.clone(),
+            )
+        });
+        let mut lost = Vec::new();
+        for key in unread {
+            match inspector.read_all(&[key]) {
+                Err(error @ CorpusError::Changed { .. }) => lost.push(error),
+                outcome => read.extend(outcome?.into_iter().flatten()),
+            }
+        }
+        if let Some(first) = lost.first() {
+            logging::warning(&format!("copies of {} samples may be missed, since {first}", lost.len()));
+        }
+    }
+    Ok(if read.is_empty() { () } else { whole.learn_hashes_of(&read)? })
 }
 
 /// A takedown binds bytes, so its list must name every training sample that has them. Prints those that it lacks.

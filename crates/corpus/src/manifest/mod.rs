@@ -3,10 +3,12 @@
 mod bad_rows;
 mod earlier;
 mod format;
+mod missing_hashes;
 mod mixed;
 mod parts;
 mod paths;
 mod read;
+mod sameness;
 mod scan;
 mod shared;
 mod spent;

@@ -51,6 +51,10 @@ pub(super) struct Opened {
     pub summary: Summary,
     pub allowance: OnceLock<Allowance>,
     pub taken_down: OnceLock<TakenDown>,
+    /// What its keys begin with in the job that has added it.
+    pub source_name: OnceLock<String>,
+    /// Hashes before compression that its entries lack.
+    pub contents: OnceLock<FxHashMap<SampleId, u64>>,
 }
 
 /// What a manifest lies in.
@@ -148,6 +152,8 @@ impl Manifest {
             summary,
             allowance: OnceLock::new(),
             taken_down: OnceLock::new(),
+            source_name: OnceLock::new(),
+            contents: OnceLock::new(),
         })))
     }
 
@@ -164,6 +170,8 @@ impl Manifest {
             summary,
             allowance,
             taken_down,
+            source_name: OnceLock::new(),
+            contents: OnceLock::new(),
         }))
     }
 

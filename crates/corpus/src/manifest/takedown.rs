@@ -1,18 +1,14 @@
-//! A takedown binds bytes: in any manifest it has the samples with the bytes that were taken down.
-
-use std::ops::Range;
+//! A takedown binds bytes: in any manifest it has the samples with the bytes that were taken down, and the same
+//! rows of unchanged files, however those are read.
 
 use base64::{Engine, engine::general_purpose::STANDARD};
-use rayon::prelude::*;
 use reshuffle_plan::{SampleId, grid::SampleSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_64;
 
 use super::{
-    format::Entry,
-    parts::{Span, key_under},
-    read::{Manifest, batches_of_ids},
+    read::Manifest,
+    sameness::{Likeness, Samples, Traits},
 };
 use crate::CorpusError;
 
@@ -36,7 +32,7 @@ pub struct Takedown {
 #[serde(deny_unknown_fields)]
 pub struct TakenSamples {
     pub samples: SampleSet,
-    /// These samples have the key of a sample that was taken down, and bytes that the takedown's own manifest is
+    /// These samples have the key or the row of a sample that was taken down, and bytes that the takedown's own manifest is
     /// not known to have. So each may be that sample in another encoding, or a new one.
     pub rewritten: SampleSet,
 }
@@ -49,33 +45,68 @@ struct Mark {
 }
 
 impl Mark {
-    fn of(span: &Span, entry: &Entry) -> Self {
-        let key = match span.source {
-            Some(name) => XxHash3_64::oneshot(&key_under(name, &entry.key)),
-            None => XxHash3_64::oneshot(&entry.key),
-        };
-        let content = entry.uncompressed_hash.unwrap_or(entry.hash.as_chunks().0[0]);
-        Self { key, content: u64::from_le_bytes(content) }
+    fn of(sample: &Traits) -> Self {
+        Self { key: sample.key, content: sample.content.unwrap_or(sample.stored) }
     }
 }
+
+/// A sample that was taken down.
+struct Taken<'a> {
+    /// The number of its takedown, among those that are sought together.
+    takedown: usize,
+    mark: Mark,
+    /// The validation split had these bytes too.
+    is_held_out: bool,
+    /// What its own manifest says of it, if that is at hand.
+    traits: Option<Traits<'a>>,
+}
+
+impl Taken<'_> {
+    fn hashes(&self) -> impl Iterator<Item = u64> + use<> {
+        self.traits.map(|it| it.stored).into_iter().chain([self.mark.content])
+    }
+
+    /// The values of which a sample must share one to be anything like it.
+    fn clues(&self) -> impl Iterator<Item = u64> + use<> {
+        self.hashes().chain([self.mark.key]).chain(self.traits.and_then(|it| Some(it.row?.place)))
+    }
+
+    /// For a sample that has none of its hashes.
+    fn likeness(&self, sample: &Traits) -> Likeness {
+        match self.traits.map_or(Likeness::Other, |it| it.likeness_by_row(sample)) {
+            Likeness::Other if self.mark.key == sample.key => Likeness::Unclear,
+            by_row => by_row,
+        }
+    }
+}
+
+fn clues_of(sample: &Traits) -> impl Iterator<Item = u64> + use<> {
+    sample.hashes().chain([sample.key]).chain(sample.row.map(|it| it.place))
+}
+
+/// Gives the whole manifest with this digest, if it is to be had.
+pub type OpenByDigest<'a> = &'a dyn Fn([u8; 32]) -> Result<Option<Manifest>, CorpusError>;
 
 impl Takedown {
     /// `samples` are training samples of the `whole` manifest.
     pub fn of(whole: &Manifest, samples: SampleSet) -> Result<Self, CorpusError> {
-        let marks = marks_of(whole, &samples)?;
-        let held_out = with_contents(whole, whole.sizes().validation_ids(), &contents_of(&marks))?;
-        let mut held_out = Vec::from_iter(held_out.iter().map(|it| it.1.content));
+        let all = Samples::of(whole);
+        let taken = all.with_ids(&samples)?;
+        let held_out = with_hashes_of(&taken, &all, whole.sizes().validation_ids())?;
+        let mut held_out = Vec::from_iter(held_out.iter().map(|it| Mark::of(it).content));
         held_out.sort_unstable();
         held_out.dedup();
-        let marks = Vec::from_iter(marks.iter().map(|it| [it.key, it.content].map(u64::to_le_bytes)));
+        let marks =
+            Vec::from_iter(taken.iter().map(Mark::of).map(|it| [it.key, it.content].map(u64::to_le_bytes)));
         let marks = STANDARD.encode(marks.as_flattened().as_flattened());
         Ok(Self { manifest: whole.digest(), samples, marks, held_out })
     }
 
     /// The other samples of the `whole` manifest that have the bytes of one of these.
     pub fn copies_of(whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
-        let all = with_contents(whole, all_ids(whole), &contents_of(&marks_of(whole, samples)?))?;
-        Ok(all.into_iter().map(|it| it.0).filter(|&id| !samples.has(id)).collect())
+        let all = Samples::of(whole);
+        let alike = with_hashes_of(&all.with_ids(samples)?, &all, all.all_ids())?;
+        Ok(alike.into_iter().map(|it| it.id).filter(|&id| !samples.has(id)).collect())
     }
 
     pub fn is_valid(&self) -> bool {
@@ -92,50 +123,78 @@ impl Takedown {
         self.manifest
     }
 
-    /// What the `whole` manifest has of each takedown. It may have been made before or after theirs, which `open` finds
-    /// by their digests.
+    /// What the `whole` manifest has of each takedown. It may have been made before or after theirs.
     pub fn find_all(
         takedowns: &[&Self],
         whole: &Manifest,
-        open: &dyn Fn([u8; 32]) -> Option<Manifest>,
+        open: OpenByDigest,
     ) -> Result<Vec<TakenSamples>, CorpusError> {
-        let marks = Vec::from_iter(takedowns.iter().map(|it| it.marks()));
-        let (keys, contents): (FxHashSet<_>, FxHashSet<_>) =
-            marks.iter().flatten().map(|it| (it.key, it.content)).unzip();
-        let (mut by_key, mut by_content) = (FxHashMap::default(), FxHashMap::<_, Vec<_>>::default());
-        let ids = if keys.is_empty() { 0..0 } else { all_ids(whole) };
-        for (id, mark) in matching(whole, ids, |it| keys.contains(&it.key) || contents.contains(&it.content))?
-        {
-            by_key.insert(mark.key, (id, mark.content));
-            by_content.entry(mark.content).or_default().push(id);
-        }
-        let (training, mut found) = (whole.sizes().samples(), Vec::new());
-        let mut changed = FxHashMap::<_, Vec<_>>::default();
-        for (number, (takedown, marks)) in takedowns.iter().zip(&marks).enumerate() {
-            let mut samples = Vec::new();
-            for content in contents_of(marks) {
-                let is_held_out = takedown.held_out.binary_search(&content).is_ok();
-                let all = by_content.get(&content).into_iter().flatten().copied();
-                samples.extend(all.filter(|id| id.0 < training || !is_held_out));
+        let all = Samples::of(whole);
+        let mut found = vec![(Vec::new(), Vec::new()); takedowns.len()];
+        // One manifest at a time, since each has tables of its files.
+        for digest in FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest)) {
+            // The marks say all about samples that are read in place.
+            let own = if all.has_rows() { open(digest)? } else { None };
+            let (own_samples, mut taken) = (own.as_ref().map(Samples::of), Vec::new());
+            for (number, it) in takedowns.iter().enumerate().filter(|it| it.1.manifest == digest) {
+                taken.extend(it.taken(number, own_samples.as_ref())?);
             }
-            let successors =
-                marks.iter().filter_map(|it| by_key.get(&it.key).filter(|now| now.1 != it.content));
-            successors.for_each(|&now| changed.entry(takedown.manifest).or_default().push((number, now)));
-            found.push((samples, Vec::new()));
-        }
-        for (digest, successors) in changed {
-            let contents = successors.iter().map(|(_, now)| now.1).collect();
-            let former = open(digest).map(|it| with_contents(&it, all_ids(&it), &contents)).transpose()?;
-            let former = FxHashSet::from_iter(former.iter().flatten().map(|it| it.1.content));
-            for (number, (id, _)) in successors.into_iter().filter(|(_, now)| !former.contains(&now.1)) {
-                found[number].1.push(id);
+            let mut by_clue = FxHashMap::<_, Vec<_>>::default();
+            for it in &taken {
+                it.clues().for_each(|clue| by_clue.entry(clue).or_default().push(it));
+            }
+            let mut doubtful = Vec::new();
+            for sample in
+                all.matching(all.all_ids(), |it, _| clues_of(it).any(|it| by_clue.contains_key(&it)))?
+            {
+                let mut alike = Vec::from_iter(clues_of(&sample).filter_map(|it| by_clue.get(&it)).flatten());
+                alike.retain(|it| !it.is_held_out || sample.id.0 < whole.sizes().samples());
+                for it in alike {
+                    if it.hashes().any(|hash| sample.hashes().any(|it| it == hash)) {
+                        found[it.takedown].0.push(sample.id);
+                    } else if let likeness @ (Likeness::Same | Likeness::Unclear) = it.likeness(&sample) {
+                        doubtful.push((it, sample, likeness));
+                    }
+                }
+            }
+            // One whose bytes the takedown's own manifest has too is that other sample, such as a row that has moved up.
+            let samples = Vec::from_iter(doubtful.iter().map(|it| it.1));
+            let own = if own.is_none() && !samples.is_empty() { open(digest)? } else { own.clone() };
+            let mut others = FxHashSet::default();
+            if let Some(own) = own.as_ref().filter(|_| !samples.is_empty()).map(Samples::of) {
+                others.extend(with_hashes_of(&samples, &own, own.all_ids())?.iter().flat_map(Traits::hashes));
+            }
+            for (it, sample, likeness) in doubtful {
+                let is_another = sample.hashes().any(|it| others.contains(&it));
+                match likeness {
+                    Likeness::Same if it.mark.key == sample.key || !is_another => {
+                        found[it.takedown].0.push(sample.id)
+                    }
+                    _ if is_another => {}
+                    _ => found[it.takedown].1.push(sample.id),
+                }
             }
         }
-        let sets = |(samples, rewritten): (Vec<_>, Vec<_>)| TakenSamples {
+        let sets = |(samples, rewritten): (Vec<SampleId>, Vec<SampleId>)| TakenSamples {
             samples: samples.into_iter().collect(),
             rewritten: rewritten.into_iter().collect(),
         };
         Ok(found.into_iter().map(sets).collect())
+    }
+
+    fn taken<'a>(&self, number: usize, own: Option<&Samples<'a>>) -> Result<Vec<Taken<'a>>, CorpusError> {
+        let mut traits = own.map(|it| it.with_ids(&self.samples)).transpose()?.into_iter().flatten();
+        let taken = |mark: Mark| Taken {
+            takedown: number,
+            mark,
+            is_held_out: self.held_out.binary_search(&mark.content).is_ok(),
+            // The mark may have the hash that an old manifest lacks.
+            traits: traits.next().map(|it| Traits {
+                content: it.content.or(Some(mark.content).filter(|&hash| hash != it.stored)),
+                ..it
+            }),
+        };
+        Ok(self.marks().into_iter().map(taken).collect())
     }
 
     /// The subset of these samples of the `whole` manifest whose keys it does not have.
@@ -144,8 +203,8 @@ impl Takedown {
             return Ok(SampleSet::default());
         }
         let keys = FxHashSet::from_iter(self.marks().iter().map(|it| it.key));
-        let marked = samples.iter().zip(marks_of(whole, samples)?);
-        Ok(marked.filter(|it| !keys.contains(&it.1.key)).map(|it| *it.0).collect())
+        let samples = Samples::of(whole).with_ids(samples)?;
+        Ok(samples.iter().filter(|it| !keys.contains(&it.key)).map(|it| it.id).collect())
     }
 
     /// With [`Self::made_on`], it decides which samples it has in another manifest.
@@ -163,46 +222,11 @@ impl Takedown {
     }
 }
 
-fn marks_of(whole: &Manifest, samples: &SampleSet) -> Result<Vec<Mark>, CorpusError> {
-    let spans = whole.spans();
-    let mark = |&SampleId(id): &SampleId| {
-        let span = spans.iter().rfind(|it| it.first_id <= id).expect("the first span begins at 0");
-        Ok(Mark::of(span, &span.manifest.entry(SampleId(id - span.first_id + span.own_ids.start))?))
-    };
-    samples.par_iter().map(mark).collect()
-}
-
-fn contents_of(marks: &[Mark]) -> FxHashSet<u64> {
-    marks.iter().map(|it| it.content).collect()
-}
-
-fn all_ids(whole: &Manifest) -> Range<u64> {
-    0..whole.sizes().all_samples()
-}
-
-fn with_contents(
-    whole: &Manifest,
-    ids: Range<u64>,
-    contents: &FxHashSet<u64>,
-) -> Result<Vec<(SampleId, Mark)>, CorpusError> {
-    matching(whole, ids, |it| contents.contains(&it.content))
-}
-
-/// One pass over the spans that begin among these ids.
-fn matching(
-    whole: &Manifest,
-    ids: Range<u64>,
-    is_wanted: impl Fn(&Mark) -> bool + Sync,
-) -> Result<Vec<(SampleId, Mark)>, CorpusError> {
-    let mut found = Vec::new();
-    for span in whole.spans().iter().filter(|it| ids.contains(&it.first_id)) {
-        for batch in batches_of_ids(span.own_ids.end - span.own_ids.start) {
-            let own_ids = span.own_ids.start + batch.start..span.own_ids.start + batch.end;
-            let judge = |entry| Some(Mark::of(span, &entry)).filter(&is_wanted);
-            let judged =
-                (span.first_id + batch.start..).zip(span.manifest.map_entries(own_ids, |_| true, judge)?);
-            found.extend(judged.filter_map(|(id, mark)| Some((SampleId(id), mark?))));
-        }
-    }
-    Ok(found)
+fn with_hashes_of<'a>(
+    samples: &[Traits],
+    all: &Samples<'a>,
+    ids: std::ops::Range<u64>,
+) -> Result<Vec<Traits<'a>>, CorpusError> {
+    let hashes = FxHashSet::from_iter(samples.iter().flat_map(Traits::hashes));
+    all.matching(ids, |it, _| it.hashes().any(|it| hashes.contains(&it)))
 }

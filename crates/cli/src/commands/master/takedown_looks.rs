@@ -87,7 +87,7 @@ struct Shared {
 
 #[derive(Clone)]
 struct Reading {
-    of: (String, [u8; 32], Vec<Addition>),
+    of: (String, [u8; 32], Vec<(String, Addition)>),
     at: Instant,
     version: u64,
     next_files: Vec<ManifestPlace>,

@@ -1,0 +1,183 @@
+//! The one test of whether two manifests have the same sample. See journal/one-test-for-the-same-sample.md.
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+use reshuffle_plan::{SampleId, grid::SampleSet};
+use rustc_hash::FxHashMap;
+use twox_hash::XxHash3_64;
+
+use super::{
+    format::{Entry, Files, Origin, StagedFile},
+    parts::{Span, key_under},
+    read::{Manifest, batches_of_ids},
+};
+use crate::{CorpusError, formats::Partitioning};
+
+/// What a manifest knows a sample by.
+#[derive(Clone, Copy)]
+pub struct Traits<'a> {
+    pub id: SampleId,
+    /// A hash of its key, with its source's name.
+    pub key: u64,
+    /// The start of the hash of its stored bytes. Those of a compressed sample depend on its key.
+    pub stored: u64,
+    /// The same before compression. Manifests up to 0.3.0 have none for a compressed sample.
+    pub content: Option<u64>,
+    /// Before compression, and as stored.
+    pub sizes: [u64; 2],
+    /// Absent if it is read in place, since its bytes then depend on nothing but its file.
+    pub row: Option<Row<'a>>,
+}
+
+/// Where a staged sample was cut from.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    file: &'a StagedFile,
+    /// A hash of all that its bytes depend on besides the file, such as the types that other files have settled.
+    reading: u64,
+    /// A hash of the file's size, and of the sample's number or name there.
+    pub place: u64,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Likeness {
+    Same,
+    /// Nothing shows whether they are.
+    Unclear,
+    Other,
+}
+
+impl Traits<'_> {
+    pub fn hashes(&self) -> impl Iterator<Item = u64> + use<> {
+        self.content.filter(|&it| it != self.stored).into_iter().chain([self.stored])
+    }
+
+    /// For two samples that share no hash.
+    pub fn likeness_by_row(&self, other: &Traits) -> Likeness {
+        let Some((ours, theirs)) = self.row.zip(other.row).filter(|(a, b)| a.place == b.place) else {
+            return Likeness::Other;
+        };
+        let [one, another] = [ours, theirs].map(|it| &it.file.file);
+        if ours.reading != theirs.reading && may_be_one_path(&one.path, &another.path) {
+            let is_unchanged = one.stamp == another.stamp && !one.stamp.version.is_empty();
+            return if is_unchanged { Likeness::Same } else { Likeness::Unclear };
+        }
+        // A file that was renamed has other stored bytes.
+        let lacks_a_hash = self.content.and(other.content).is_none();
+        if lacks_a_hash && self.sizes == other.sizes { Likeness::Unclear } else { Likeness::Other }
+    }
+}
+
+/// Whether they may lead to one file, from two folders of which one holds the other.
+fn may_be_one_path(one: &[u8], other: &[u8]) -> bool {
+    let parts = |path| <[u8]>::rsplit(path, |&it| it == b'/');
+    parts(one).zip(parts(other)).all(|(a, b)| a == b)
+}
+
+/// The samples of a whole manifest.
+pub struct Samples<'a> {
+    whole: &'a Manifest,
+    spans: Vec<(Span<'a>, Rows<'a>)>,
+}
+
+/// By path, each staged file with its reading.
+type Rows<'a> = FxHashMap<&'a [u8], (&'a StagedFile, u64)>;
+
+impl<'a> Samples<'a> {
+    pub fn of(whole: &'a Manifest) -> Self {
+        let rows = |files: &'a Files, partitioning: Partitioning| {
+            let context = files.context(&partitioning);
+            files.staged.iter().map(|it| (&it.file.path[..], (it, context.reading(&it.file.path)))).collect()
+        };
+        let with_rows = |span: Span<'a>| match span.manifest.origin() {
+            Origin::Files(files) if !span.own_ids.is_empty() => (span, rows(files, files.partitioning())),
+            _ => (span, Rows::default()),
+        };
+        Self { whole, spans: whole.spans().into_iter().map(with_rows).collect() }
+    }
+
+    pub fn has_rows(&self) -> bool {
+        self.spans.iter().any(|it| !it.1.is_empty())
+    }
+
+    pub fn all_ids(&self) -> Range<u64> {
+        0..self.whole.sizes().all_samples()
+    }
+
+    pub fn with_ids(&self, ids: &SampleSet) -> Result<Vec<Traits<'a>>, CorpusError> {
+        ids.par_iter().map(|&id| self.entry(id).map(|(span, entry)| self.traits(id, span, &entry))).collect()
+    }
+
+    /// A sample's entry, in the manifest of its source.
+    pub fn entry(&self, SampleId(id): SampleId) -> Result<(usize, Entry), CorpusError> {
+        let number =
+            self.spans.iter().rposition(|it| it.0.first_id <= id).expect("the first span begins at 0");
+        let span = &self.spans[number].0;
+        Ok((number, span.manifest.entry(SampleId(id - span.first_id + span.own_ids.start))?))
+    }
+
+    /// One pass over the spans that begin among these ids.
+    pub fn matching(
+        &self,
+        ids: Range<u64>,
+        is_wanted: impl Fn(&Traits, &Entry) -> bool + Sync,
+    ) -> Result<Vec<Traits<'a>>, CorpusError> {
+        let mut found = Vec::new();
+        for (number, (span, _)) in self.spans.iter().enumerate().filter(|it| ids.contains(&it.1.0.first_id)) {
+            for batch in batches_of_ids(span.own_ids.end - span.own_ids.start) {
+                let entries = span
+                    .manifest
+                    .entries(span.own_ids.start + batch.start..span.own_ids.start + batch.end)?;
+                found.par_extend(entries.into_par_iter().enumerate().filter_map(|(at, entry)| {
+                    let traits =
+                        self.traits(SampleId(span.first_id + batch.start + at as u64), number, &entry);
+                    is_wanted(&traits, &entry).then_some(traits)
+                }));
+            }
+        }
+        Ok(found)
+    }
+
+    fn traits(&self, id: SampleId, span: usize, entry: &Entry) -> Traits<'a> {
+        let (span, rows) = &self.spans[span];
+        let key = match span.source.or(self.whole.0.source_name.get().map(String::as_str)) {
+            Some(name) => XxHash3_64::oneshot(&key_under(name, &entry.key)),
+            None => XxHash3_64::oneshot(&entry.key),
+        };
+        let stored = u64::from_le_bytes(entry.hash.as_chunks().0[0]);
+        let content = match (entry.uncompressed_size, entry.uncompressed_hash) {
+            (None, _) => Some(stored),
+            (_, Some(hash)) => Some(u64::from_le_bytes(hash)),
+            (_, None) => self.whole.0.contents.get().and_then(|it| it.get(&id).copied()),
+        };
+        let row = entry.place.as_ref().and_then(|place| {
+            let (path, name) = entry.key.split_at(place.path_bytes);
+            let &(file, reading) = rows.get(path)?;
+            // Another window gives a number other tokens.
+            let window = match span.manifest.origin() {
+                Origin::Files(files) => files.selection.window.map(|it| u64::from(it.tokens.get()) << 40),
+                _ => None,
+            };
+            let seed = file.file.stamp.bytes ^ window.unwrap_or(0);
+            Some(Row { file, reading, place: XxHash3_64::oneshot_with_seed(seed, name) })
+        });
+        Traits {
+            id,
+            key,
+            stored,
+            content,
+            sizes: [entry.uncompressed_size.unwrap_or(entry.size), entry.size],
+            row,
+        }
+    }
+}
+
+impl Manifest {
+    /// From now on, takedowns see the keys of this added source as its job does.
+    #[must_use]
+    pub fn added_as(self, name: &str) -> Self {
+        _ = self.0.source_name.set(name.into());
+        self
+    }
+}

@@ -1,0 +1,168 @@
+"""A takedown knows its sample in every manifest: by either of its hashes, or by its row of an unchanged file."""
+
+# ruff: noqa: F811
+
+import os
+import re
+import shutil
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import reshuffle
+from cluster import Cluster, output_of, wait_until
+from recipes import command, refusal
+from test_added_copies import rows
+from test_corpus_lists import write
+from test_takedown import listing, take_down, visible  # noqa: F401
+from test_takedown_jobs import keys_of
+
+TakeDown = Callable[[object, list[str]], str]
+Listing = Callable[[list[str]], Path]
+
+
+def save(path: Path, *, has_a_null: bool = True) -> None:
+    """pandas stores integers as floats if one is missing. Indexing undoes that once any shard has integers."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    columns = {"text": [f"{path.name} {it}" for it in range(4)], "year": [1, None if has_a_null else 2, 3, 4]}
+    pytest.importorskip("pandas").DataFrame(columns).to_parquet(path)
+
+
+def place_named_in(error: str) -> str:
+    found = re.search(r"has other bytes in ([^ ;,]+)", error)
+    assert found, error
+    return found[1]
+
+
+@pytest.mark.parametrize(
+    ("name", "inner", "is_touched"),
+    [("web", "", False), ("other", "", False), ("other", "lang=de/", False), ("web", "", True)],
+)
+def test_an_added_row_is_taken_down_though_its_type_has_changed(
+    up: Callable[..., Cluster], folder: Path, take_down: TakeDown, name: str, inner: str, is_touched: bool
+) -> None:
+    manifest, root = folder.with_name("job"), folder / inner
+    flags = ["--source", f"web={folder}", "--manifest", manifest]
+    save(folder / f"{inner and 'lang=en/'}0.parquet")
+    output_of("index", *flags)
+    job = up(1, "--readers", 2, *flags, corpus=None)
+    job.epoch(0)
+    save(root / "1.parquet")
+    job.command("corpus", "add", f"{name}={root}")
+    everything, key = keys_of(job, 1), f"{name}/1.parquet#2"
+    save(root / "2.parquet", has_a_null=False)
+    if is_touched:
+        os.utime(root / "1.parquet", (1e9, 1e9))
+    output_of("index", *flags)
+    take_down(manifest, [f"web/{inner}1.parquet#2"])
+    with ThreadPoolExecutor() as pool:
+        later = pool.submit(keys_of, job, 2)
+        if is_touched:
+            error = wait_until(lambda: "other bytes" in (it := job.command("status")) and it, "the job asks")
+            take_down(place_named_in(error), ["1.parquet#2"])
+    assert everything - later.result() == {key}
+
+
+def test_an_added_key_with_other_bytes_stops_the_job(
+    up: Callable[..., Cluster], folder: Path, take_down: TakeDown
+) -> None:
+    manifest = folder.with_name("job")
+    flags = ["--source", f"web={folder}/web", "--manifest", manifest]
+    write(folder, {"web/0.jsonl": rows([0])})
+    output_of("index", *flags)
+    job = up(1, "--readers", 2, *flags, corpus=None)
+    job.epoch(0)
+    write(folder, {"web/1.jsonl": rows([1, 2]), "news/1.jsonl": rows([3, 4])})
+    for name in "web", "news":
+        job.command("corpus", "add", f"{name}={folder / name}")
+    everything = keys_of(job, 1)
+    write(folder, {"web/1.jsonl": rows([1, 2]).replace(b"{", b'{"score": 1, ')})
+    output_of("index", *flags)
+    take_down(manifest, ["web/1.jsonl#1"])
+    with ThreadPoolExecutor() as pool:
+        later = pool.submit(keys_of, job, 2)
+        error = wait_until(lambda: "other bytes" in (it := job.command("status")) and it, "the job asks")
+        take_down(place_named_in(error), ["1.jsonl#1"])
+    assert everything - later.result() == {"web/1.jsonl#1"}
+
+
+@pytest.mark.parametrize("is_touched", [False, True])
+def test_an_earlier_view_has_a_hole_for_a_row_whose_type_has_changed(
+    folder: Path, listing: Listing, take_down: TakeDown, is_touched: bool
+) -> None:
+    manifest = folder.with_name("job")
+    save(folder / "0.parquet")
+    output_of("index", folder, "--manifest", manifest, "--view", "v", "--block", listing(["0.parquet#0"]))
+    save(folder / "1.parquet", has_a_null=False)
+    if is_touched:
+        os.utime(folder / "0.parquet", (1e9, 1e9))
+    output_of("index", folder, "--manifest", manifest)
+    take_down(manifest, ["0.parquet#2"])
+    if is_touched:
+        with pytest.raises(reshuffle.Error) as error:
+            visible(folder, manifest, view="v")
+        take_down(place_named_in(str(error.value)), ["0.parquet#2"])
+    assert visible(folder, manifest, view="v") == {"0.parquet#1", "0.parquet#3"}
+
+
+def test_equal_files_of_other_partitions_keep_their_rows(folder: Path, take_down: TakeDown) -> None:
+    manifest = folder.with_name("job")
+    save(first := folder / "lang=de/0.parquet")
+    (folder / "lang=en").mkdir()
+    os.link(first, folder / "lang=en/0.parquet")
+    output_of("index", folder, "--manifest", manifest)
+    take_down(manifest, ["lang=de/0.parquet#2"])
+    save(folder / "lang=fr/1.parquet", has_a_null=False)
+    output_of("index", folder, "--manifest", manifest)
+    left = visible(folder, manifest)
+    assert (len(left), "lang=de/0.parquet#2" in left) == (11, False)
+
+
+@pytest.fixture
+def of_0_3_0(folder: Path) -> Path:
+    write(folder, {"x.jsonl": rows(range(8)), "y.jsonl": rows(range(8, 16))})
+    return Path(shutil.copy(Path(__file__).parent / "stored/0.3.0-rows.manifest", folder.with_name("job")))
+
+
+def ids_in(folder: Path, manifest: Path) -> list[int]:
+    with reshuffle.open(folder, manifest) as data:
+        return sorted(reshuffle.row(sample)["id"] for _, sample in data.items())
+
+
+@pytest.mark.parametrize("is_staged", [False, True])
+def test_a_row_of_a_manifest_of_0_3_0_stays_down_under_any_key(
+    folder: Path, of_0_3_0: Path, listing: Listing, is_staged: bool
+) -> None:
+    line = ["takedown", "--manifest", of_0_3_0, "--keys", listing(["x.jsonl#2"])]
+    if is_staged:
+        output_of("index", folder)
+    else:
+        assert "--corpus" in refusal(*line)
+    output_of(*line, *["--corpus", folder] * (not is_staged))
+    (folder / "x.jsonl").rename(folder / "renamed.jsonl")
+    write(folder, {"z.jsonl": rows([20, 2])})
+    output_of("index", folder, "--manifest", of_0_3_0)
+    assert ids_in(folder, of_0_3_0) == [0, 1, *range(3, 16), 20]
+
+
+def test_a_new_row_is_not_taken_down_without_its_copy_in_a_shard_of_0_3_0(
+    folder: Path, of_0_3_0: Path, listing: Listing
+) -> None:
+    write(folder, {"z.jsonl": rows([20, 2])})
+    output_of("index", folder, "--manifest", of_0_3_0)
+    done = command("takedown", "--manifest", of_0_3_0, "--keys", listing(["z.jsonl#1"]), "--corpus", folder)
+    assert (done.returncode, done.stdout) == (2, '"x.jsonl#2"\n')
+
+
+def test_a_row_that_could_not_be_read_stops_jobs_when_its_file_returns_under_another_name(
+    folder: Path, of_0_3_0: Path, listing: Listing, take_down: TakeDown
+) -> None:
+    """Its mark has only the stored hash, as in every takedown that 0.5.0 made on such a manifest."""
+    (folder / "x.jsonl").rename(folder / "renamed.jsonl")
+    output_of("takedown", "--manifest", of_0_3_0, "--keys", listing(["x.jsonl#2"]), "--corpus", folder)
+    done = command("index", folder, "--manifest", of_0_3_0)
+    assert (done.returncode, '"renamed.jsonl#2"' in done.stderr) == (2, True)
+    take_down(of_0_3_0, ["renamed.jsonl#2"])
+    assert ids_in(folder, of_0_3_0) == [0, 1, *range(3, 16)]
