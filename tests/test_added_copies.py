@@ -10,7 +10,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from cluster import Cluster, write_corpus
-from open_bugs import bug_shows
 from recipes import command, read, refusal
 from test_additions import drop, ids, samples
 from test_bad_files import tar_of
@@ -99,7 +98,8 @@ def test_new_labels_are_added_though_the_job_has_or_has_dropped_their_like(up, f
     job = up(1, "--readers", 1, "--source", f"a={folder}/a")
     drop(job, "a/0/label.txt")
     save(place, range(4) if place == "b" else range(4, 8), "mkv")
-    assert "8 of the samples" in command("corpus", job.run, "add", f"{place}={folder / place}").stderr
+    assert "files like it: 8," in refused(job, f"{place}={folder / place}")
+    change(job, "add", f"{place}={folder / place}", "--as-new", "*.txt")
     assert len(read(job, 0)) == 23
 
 
@@ -189,14 +189,15 @@ def test_a_dropped_tar_does_not_return_once_it_is_gzipped(up, folder):
     assert f"bad.tar.gz {DROPPED}" in refused(job, f"a={folder}")
 
 
-def test_a_shard_with_new_rows_needs_a_flag_only_if_it_succeeds_one_of_the_jobs(up, folder):
+def test_a_shard_with_old_and_new_rows_is_no_copy(up, folder):
     write(folder / "a", {"x.jsonl": rows(range(4)), "y.jsonl": rows(range(4, 8))})
     job = up(1, "--readers", 1, "--source", f"a={folder}/a")
     write(folder, {"b/grown.jsonl": rows([9, 3, 2, 1, 0]), "c/y.jsonl.gz": gzip.compress(rows([5, 9]))})
     for name in "bc":
         assert PARTLY_EQUAL in refused(job, f"{name}={folder / name}", "--as-copy", "*")
     write(folder, {"d/x.jsonl": rows([5, 9]), "d/z.jsonl": rows([0, 10])})
-    assert "2 of the samples" in command("corpus", job.run, "add", f"d={folder}/d").stderr
+    assert PARTLY_EQUAL in refused(job, f"d={folder}/d")
+    change(job, "add", f"d={folder}/d", "--as-new", "*")
     assert ids(job, 0) == sorted([*range(8), 0, 5, 9, 10])
 
 
@@ -250,8 +251,8 @@ def test_a_copy_of_labels_that_repeat_is_left_out_if_it_is_named(up, folder):
     write(folder, {"labels/x": b"1", "labels/y": b"1"})
     job = up(1, "--readers", 1, "--source", f"a={folder}")
     write(folder, {"old/x": b"1", "old/y": b"1", "labels/z": b"1"})
-    assert f"old/x {EQUAL}" in refused(job, f"a={folder}")
-    assert len(read(job, change(job, "add", f"a={folder}", "--as-copy", "old"))) == 3
+    assert f"old/x {EQUAL}" in refused(job, f"a={folder}", "--as-new", "labels")
+    assert len(read(job, change(job, "add", f"a={folder}", "--as-new", "labels", "--as-copy", "old"))) == 3
 
 
 @pytest.mark.parametrize(("place", "flags"), [("lang=en", []), ("en", ["--columns", "id"])])
@@ -332,6 +333,6 @@ def test_a_copy_that_looks_like_chance_does_not_come_twice(up, folder):
     write(folder, {"x.jsonl": rows(range(4))})
     job = up(1, "--readers", 1, "--source", f"a={folder}")
     write(folder, {"p.jsonl": rows([0, 2, 8]), "q.jsonl": rows([1, 9])})
-    command("corpus", job.run, "add", f"a={folder}")
-    with bug_shows():
-        assert ids(job, 0)[:4] == [0, 1, 2, 3]
+    line = refused(job, f"a={folder}")
+    assert (f"p.jsonl {PARTLY_EQUAL}" in line, "2 of its 3 samples" in line) == (True, True)
+    assert ids(job, 0) == [0, 1, 2, 3]

@@ -166,3 +166,9 @@ def test_a_drop_erases_the_right_row_of_another_copy(up, tmp_path, folder):
     change(job, "drop", "--keys", tmp_path / "keys")
     assert [len(read(job, epoch)) for epoch in (1, 2)] == [3, 3]
     assert re.findall(rb"row (\d)", copy.read_bytes()) == [b"1", b"3", b"4"]
+
+
+@pytest.mark.parametrize("layout", ["[\n%s\n]\n", "[%s\n]", '{\n"rows": [\n%s\n]\n}\n'])
+def test_the_last_object_of_an_array_is_no_row(folder, layout):
+    (folder / "a.jsonl").write_text(layout % ",\n".join(json.dumps({"n": it}) for it in range(9)))
+    assert "one JSON value" in refusal("index", folder, FLAG, 100)

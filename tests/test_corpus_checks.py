@@ -130,6 +130,7 @@ def card_of(*configs):
         ({"default": range(50), "full": range(20_000)}, "full"),
         ({"default": range(1000), "more": range(950, 2000)}, "more"),
         ({"default": range(100), "full": range(100, 2000), "tiny": range(100, 110)}, "tiny"),
+        ({"default": range(2000), "more": range(1999, 4000)}, "more"),
         ({"all": range(200), "law": range(100)}, "all"),
     ],
 )
@@ -142,11 +143,10 @@ def test_configurations_that_share_rows_are_refused(folder, configs, named):
         assert_refused(["index", folder, *flags], f"{named}.jsonl", "twice")
 
 
-def test_rows_that_are_alike_by_chance_pass_and_the_store_is_read_once(monkeypatch):
-    common = [*range(20)] * 2
+def test_rows_that_repeat_within_a_configuration_pass_and_the_store_is_read_once(monkeypatch):
     files = {
-        "default.jsonl": rows([*range(100, 600), *common]),
-        "de.jsonl": rows([*range(600, 1100), *common]),
+        "default.jsonl": rows([*range(100, 600), *[*range(20)] * 2]),
+        "de.jsonl": rows([*range(600, 1100), *[*range(20, 40)] * 2]),
     }
     with bucket(monkeypatch, files | card_of("default", "de")) as requests:
         assert [indexed("s3://bucket")[0] for _ in range(2)] == [1080, 1080]

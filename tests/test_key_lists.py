@@ -211,3 +211,9 @@ def test_a_list_may_come_through_a_pipe(index):
 
     assert "the key in line 2" in piped("a/1.bin\nno.bin").stderr
     assert "has 2 samples" in piped("a/1.bin\nb/3.bin").stdout
+
+
+def test_a_list_whose_lines_end_in_carriage_returns_is_refused(index, folder, tmp_path):
+    write(folder, {f"a/{it} (2).bin": b"%d copy" % it for it in range(2)})
+    (path := tmp_path / "list").write_bytes(b"a/0 (2).bin\tcomplaint\ra/1 (2).bin\tcomplaint")
+    assert "carriage return inside line 1" in refusal(*index, "--block", path)

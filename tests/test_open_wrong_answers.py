@@ -1,6 +1,5 @@
 """Known issues that lose data or answer wrongly. The README tells of each."""
 
-import io
 import json
 import shutil
 import signal
@@ -9,27 +8,21 @@ import sys
 import time
 from contextlib import suppress
 from itertools import islice
-from urllib.parse import unquote, urlsplit
+from urllib.parse import urlsplit
 
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 import torch
 from torch.utils.data import DataLoader
 
 import reshuffle
-from cluster import Cluster, Pid, describe_copy, run_reshuffle, set_flag, wait_until, write_corpus
+from cluster import Cluster, Pid, describe_copy, set_flag, wait_until, write_corpus
 from framework_runs import Linear, numbers_in
 from launches import train
 from loop_judge import Places
-from memory_bucket import bucket
 from open_bugs import bug_shows
 from reshuffle.torch import EpochLoader
 from stored_state import EPOCH, WORKERS, unpack
 from test_accelerate import prepared
-from test_corpus_checks import card_of
-from test_corpus_checks import rows as long_rows
-from test_corpus_lists import write
 from test_epoch_loader import BY_A_BARS_TOTAL, MID_EPOCH, end_of_resumed, resumed_after
 from test_launch import cut_off, evicting_launch
 from test_launch_fence import Line, await_saves, saver
@@ -179,26 +172,6 @@ def test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps(open_dat
         resumed.set_epoch(0)
         with bug_shows():
             assert set(order[:101]) - {*model.trained_on, *numbers_in(resumed)} == set()
-
-
-def test_configurations_that_share_a_few_rows_are_refused(folder):
-    files = {"default.jsonl": long_rows(range(2000)), "more.jsonl": long_rows(range(1990, 4000))}
-    write(folder, files | card_of("default", "more"))
-    with bug_shows():
-        assert run_reshuffle("index", folder).returncode == 2
-
-
-def test_a_partition_is_refused_though_its_tables_log_may_be_neither_listed_nor_read(monkeypatch):
-    def deny(request):
-        return None if "t/day=1" in unquote(request.path) else (403, b"", {})
-
-    pq.write_table(pa.table({"id": [1]}), file := io.BytesIO())
-    objects = {f"t/day=1/{name}.parquet": file.getvalue() for name in ("deleted", "kept")}
-    objects[f"t/_delta_log/{0:020}.json"] = b'{"remove": {"path": "day=1/deleted.parquet"}}'
-    with bucket(monkeypatch, objects, interfere=deny):
-        done = run_reshuffle("index", "s3://bucket/t/day=1")
-    with bug_shows():
-        assert (done.returncode, "table" in done.stderr) == (2, True)
 
 
 def test_damage_that_leaves_a_sound_record_of_0_1_0_is_not_believed(tmp_path):

@@ -1,4 +1,4 @@
-"""Whoever is given a manifest or a view holds the job to it, and all orders of a job share its highest epoch."""
+"""Whoever is given a manifest or a view holds the job to it, and all its orders share a highest epoch."""
 
 # ruff: noqa: F811
 

@@ -1,4 +1,4 @@
-"""A takedown knows its sample in every manifest: by either of its hashes, or by its row of an unchanged file."""
+"""A takedown knows its sample in every manifest: by either hash, or as a row of an unchanged file."""
 
 # ruff: noqa: F811
 
@@ -24,7 +24,7 @@ Listing = Callable[[list[str]], Path]
 
 
 def save(path: Path, *, has_a_null: bool = True) -> None:
-    """pandas stores integers as floats if one is missing. Indexing undoes that once any shard has integers."""
+    """pandas stores integers as floats if one is missing. Indexing undoes that once a shard has integers."""
     path.parent.mkdir(parents=True, exist_ok=True)
     columns = {"text": [f"{path.name} {it}" for it in range(4)], "year": [1, None if has_a_null else 2, 3, 4]}
     pytest.importorskip("pandas").DataFrame(columns).to_parquet(path)

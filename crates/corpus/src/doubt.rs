@@ -36,28 +36,47 @@ pub enum DoubtKind {
     UnreadChecksums,
     /// A server keeps failing for a file that may lie beside the shards.
     Unanswered,
+    /// A check needed a file that this user may not read.
+    Denied,
+    /// Parquet files may be a part of a table whose log this user may not look for.
+    MayBeATable,
 }
 
 /// Which doubts do not stop indexing. It selects no samples, so it is no part of a job's identity.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Waiver {
-    #[default]
-    Nothing,
+pub struct Waiver {
     /// `--allow-missing-shards`
-    MissingShards,
+    pub missing_shards: bool,
+    /// `--not-a-table`
+    pub tables: bool,
     /// `--trust-corpus`
-    Everything,
+    pub everything: bool,
 }
 
 impl Waiver {
     pub(crate) fn covers(self, doubt: &Doubt) -> bool {
-        self == Self::Everything || (self, doubt.kind) == (Self::MissingShards, DoubtKind::MissingShard)
+        self.everything
+            || self.missing_shards && doubt.kind == DoubtKind::MissingShard
+            || self.tables && doubt.kind == DoubtKind::MayBeATable
     }
 }
 
 impl Doubt {
     pub fn new(kind: DoubtKind, name: String, problem: impl Into<String>) -> Self {
         Self { name, problem: problem.into(), kind }
+    }
+
+    /// For a check that this error has kept from reading a file.
+    pub fn of_a_denial(error: &CorpusError) -> Option<Self> {
+        let CorpusError::Unusable { name, problem, .. } = error else { return None };
+        let is_denied = error.is_denied() || problem.ends_with(&format!("(os error {})", libc::EACCES));
+        is_denied.then(|| {
+            Self::new(
+                DoubtKind::Denied,
+                name.clone(),
+                format!("is needed to check the corpus, and {problem}"),
+            )
+        })
     }
 
     /// The doubt for a manifest to keep. `--allow-missing-shards` must hide no other.
@@ -102,6 +121,14 @@ impl Doubt {
             }
             DoubtKind::Unanswered => {
                 "try again later, or give --trust-corpus if the server answers so for a file that does not exist"
+            }
+            DoubtKind::Denied => {
+                "try again with access to it, or give --trust-corpus. For a README.md above the corpus, give \
+                 --exclude README.md"
+            }
+            DoubtKind::MayBeATable => {
+                "try again with keys that may list it, or give --not-a-table if the corpus is no part of a Delta, Hudi \
+                 or Iceberg table"
             }
             DoubtKind::UnreadFormat => {
                 "write its samples as Parquet or tar shards, or give --format files to make each file one sample"

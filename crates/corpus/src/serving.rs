@@ -30,6 +30,13 @@ pub fn stage(
 ) -> Result<(), CorpusError> {
     let manifest = manifest.whole();
     if let Location::Mixture(sources) = location {
+        if manifest
+            .parts()
+            .iter()
+            .any(|it| matches!(it.manifest.origin(), Origin::Files(it) if !it.staged.is_empty()))
+        {
+            location.refuse_path_inside("the staging folder", folder)?;
+        }
         return with_manifests(sources, manifest)?.try_for_each(|(source, part)| {
             let folder = staging_of(source, &part.selection(), folder);
             stage(sharing, &source.location, part, &folder, patience, progress)

@@ -62,6 +62,11 @@ pub struct SelectionFlags {
     // unnoticed. Give it if the gap is meant. See journal/what-a-corpus-says-of-itself.md.
     #[arg(long)]
     allow_missing_shards: bool,
+    /// Accept Parquet files though these keys may not look above them for the log of a Delta, Hudi or Iceberg table
+    // Admits keys that see only the corpus's prefix; nothing else is gained. Off, since a table's deleted rows would be
+    // trained on. Give it if the files are plain Parquet. See journal/denials-in-checks.md.
+    #[arg(long)]
+    not_a_table: bool,
     /// Accept a corpus whatever its lists, checksums and names say against it. It changes neither samples nor slices
     // Lets a stored job begin again on new machines though a later check refuses its corpus, and admits web servers
     // that fail for missing paths. Off, since damaged or held-out shards would be trained on. Give it when an error
@@ -150,10 +155,10 @@ impl SelectionFlags {
             typed_paths: location.typed_paths(),
             selection,
             view: self.view.clone(),
-            waiver: match (self.trust_corpus, self.allow_missing_shards) {
-                (true, _) => Waiver::Everything,
-                (false, true) => Waiver::MissingShards,
-                (false, false) => Waiver::Nothing,
+            waiver: Waiver {
+                missing_shards: self.allow_missing_shards,
+                tables: self.not_a_table,
+                everything: self.trust_corpus,
             },
             max_bad_rows: self.max_bad_rows,
             staging_root: self.staging.clone(),
@@ -260,8 +265,9 @@ impl CorpusSpec {
             exclude: Vec::from_iter(exclude),
             validation: Vec::from_iter(validation),
             train_on: Vec::from_iter(train_on),
-            allow_missing_shards: self.waiver == Waiver::MissingShards,
-            trust_corpus: self.waiver == Waiver::Everything,
+            allow_missing_shards: self.waiver.missing_shards,
+            not_a_table: self.waiver.tables,
+            trust_corpus: self.waiver.everything,
             max_bad_rows: self.max_bad_rows,
             columns: Vec::from_iter(columns),
             window: window.map(|it| it.tokens),
@@ -278,8 +284,9 @@ impl CorpusSpec {
     pub fn to_args(&self) -> Result<Vec<String>> {
         let mut args =
             [vec!["--corpus".into(), self.location.to_string()], self.selection.to_args()].concat();
-        args.extend((self.waiver == Waiver::MissingShards).then(|| "--allow-missing-shards".into()));
-        args.extend((self.waiver == Waiver::Everything).then(|| "--trust-corpus".into()));
+        args.extend(self.waiver.missing_shards.then(|| "--allow-missing-shards".into()));
+        args.extend(self.waiver.tables.then(|| "--not-a-table".into()));
+        args.extend(self.waiver.everything.then(|| "--trust-corpus".into()));
         args.extend(self.max_bad_rows.map(|most| format!("--max-bad-rows={most}")));
         args.extend(self.staging_text()?.into_iter().flat_map(|root| ["--staging".into(), root]));
         Ok(args)

@@ -32,12 +32,6 @@ impl AdditionVetter for Verdicts {
         refuse_other_types(adding, offer)?;
         refuse_other_tokens(adding, offer)?;
         ruling.refuse_the_unsettled(offer.source)?;
-        if let Some(first) = ruling.taken_unasked.keys().next().map(|it| offer.source.name(it)) {
-            let samples: u64 = ruling.taken_unasked.values().sum();
-            tracing::warn!(
-                "{samples} of the samples to add have bytes that the job has already, as in {first}"
-            );
-        }
         say_what_is_left_out(offer, &overlaps, &ruling)?;
         let related = overlaps
             .iter()

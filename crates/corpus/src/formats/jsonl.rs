@@ -22,6 +22,7 @@ pub const ONE_ROW_A_LINE: &str =
 pub fn divide(mut reader: impl BufRead, context: Context, sink: &mut dyn Sink) -> Result<Found, FormatError> {
     let columns = &context.selection.columns;
     let (mut line, mut rows, mut never_seen, mut bad_rows) = (Vec::new(), 0, columns.clone(), Vec::new());
+    let mut is_a_document = false;
     for line_number in 1u64.. {
         line.clear();
         if (&mut reader).take(MAX_SAMPLE_BYTES as u64 + 1).read_until(b'\n', &mut line)? == 0 {
@@ -30,6 +31,7 @@ pub fn divide(mut reader: impl BufRead, context: Context, sink: &mut dyn Sink) -
         if line.len() > MAX_SAMPLE_BYTES {
             return Err(FormatError::sample_too_large());
         }
+        is_a_document |= rows == 0 && context.max_bad_rows > 0 && opens_a_document(&line);
         match row_in(&line, columns, &mut never_seen) {
             Ok(None) => continue,
             Ok(Some(row)) => sink.write_row(rows, row.as_bytes())?,
@@ -44,6 +46,10 @@ pub fn divide(mut reader: impl BufRead, context: Context, sink: &mut dyn Sink) -
     }
     if rows > 0 && rows == bad_rows.len() as u64 {
         return Err(FormatError::refused("has no line that is a whole JSON object in UTF-8", ONE_ROW_A_LINE));
+    }
+    // Some of its lines may be whole objects by chance, such as an array's last.
+    if is_a_document && 2 * bad_rows.len() as u64 > rows && !context.is_indexed {
+        return Err(FormatError::refused("is one JSON value of many lines", ONE_ROW_A_LINE));
     }
     let seen = columns.iter().map(|column| (&column[..], (!never_seen.contains(column)).then_some("JSON")));
     let schema = (rows > 0 && !columns.is_empty()).then(|| RowSchema::flat(seen));
@@ -66,6 +72,12 @@ fn row_in<'a>(
         project(text, columns, never_seen).map(Cow::Owned)
     };
     row.map(Some).ok_or("is not a whole JSON object")
+}
+
+/// Whether it begins an array or an object, and does not end it.
+fn opens_a_document(line: &[u8]) -> bool {
+    let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
+    !text.trim_ascii().is_empty() && serde_json::from_slice::<IgnoredAny>(text).is_err_and(|it| it.is_eof())
 }
 
 fn has_rows_between_returns(line: &[u8]) -> bool {

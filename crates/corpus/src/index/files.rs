@@ -86,10 +86,12 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         vetter,
         listed,
         mut unmatched,
+        may_be_a_table,
         skips_metadata,
         fingerprint,
         mut findings,
     } = Listing::of(source, options, meter)?;
+    options.raise(may_be_a_table.as_ref())?;
     let validation = validation::filter(source.location(), options, &files)?;
     files.retain(|file| !options.left_out.contains(&file.path));
     let train_on = Filter::new("--train-on", &selection.train_on)?;

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     CorpusError, Format, IndexStage, Location, Manifest, Selection,
+    doubt::{Doubt, DoubtKind},
     file_kind::{
         FileKind, Sidecar, extension, file_name, is_folder_marker, marks, may_be_a_record,
         may_hold_many_samples,
@@ -31,7 +32,7 @@ use crate::{
 
 /// The top bits of a manifest's fingerprint. Raise it when indexing gains a check, so that a new job is checked again
 /// before it begins on a cached manifest. No file need be hashed again for that.
-const CHECKS: u32 = 0x7665_7405;
+const CHECKS: u32 = 0x7665_7406;
 const CHECKS_SHIFT: u32 = u128::BITS - u32::BITS;
 
 fn with_checks(fingerprint: u128) -> u128 {
@@ -56,6 +57,8 @@ pub struct Listing {
     pub listed: Listed,
     /// Each `--exclude` that matched nothing. No folder that is excluded was looked into.
     pub unmatched: BTreeSet<String>,
+    /// No manifest keeps this doubt, since its flag speaks of the files, and not of one job.
+    pub may_be_a_table: Option<Doubt>,
     /// These three are as in [`Files`].
     pub skips_metadata: bool,
     pub fingerprint: u128,
@@ -144,14 +147,26 @@ impl<'a> Sieve<'a> {
         if self.is_data(file) || is_record(file) || self.is_in_doubt(file) { file.fingerprint() } else { 0 }
     }
 
-    /// Refuses Parquet files that are a part of a table. Returns the `--exclude` by which the user has allowed them.
-    fn refuse_table_above(&self, source: &dyn Source) -> Result<Option<&'static str>, CorpusError> {
+    /// Refuses Parquet files that are a part of a table. Returns the `--exclude` by which the user has allowed them, and the
+    /// doubt if this user may not look.
+    fn refuse_table_above(
+        &self,
+        source: &dyn Source,
+    ) -> Result<(Option<&'static str>, Option<Doubt>), CorpusError> {
         let applies = self.ending == b"parquet";
-        match applies.then(|| source.table_above()).transpose()?.flatten() {
-            Some((log, table)) if log.name().is_none_or(|name| !self.selection.exclude.contains(name)) => {
+        match if applies { source.table_above() } else { Ok(None) } {
+            Err(error) => {
+                let name = Doubt::of_a_denial(&error).ok_or(error)?.name;
+                let problem =
+                    "would show that the corpus is in a table with deleted rows, and access to it is denied";
+                Ok((None, Some(Doubt::new(DoubtKind::MayBeATable, name, problem))))
+            }
+            Ok(Some((log, table)))
+                if log.name().is_none_or(|name| !self.selection.exclude.contains(name)) =>
+            {
                 Err(records::is_a_table(log, table))
             }
-            above => Ok(above.and_then(|(log, _)| log.name())),
+            Ok(above) => Ok((above.and_then(|(log, _)| log.name()), None)),
         }
     }
 
@@ -285,7 +300,7 @@ impl Listing {
             files.retain(|file| !options.unlisted.contains(&source.name(&file.path)));
         }
         let example = sieve.learn_the_kind_of(&files);
-        let log_above = sieve.refuse_table_above(source)?;
+        let (log_above, may_be_a_table) = sieve.refuse_table_above(source)?;
         let mut vetter = (options.vetter)(&options.selection);
         files.par_iter().for_each(|file| vetter.note(&file.path));
         let sum = files.par_iter().map(|file| sieve.fingerprint(file)).reduce(|| 0, u128::wrapping_add);
@@ -301,6 +316,7 @@ impl Listing {
             vetter,
             listed,
             unmatched,
+            may_be_a_table,
             skips_metadata: sieve.skips_metadata,
             fingerprint: with_checks(sum.wrapping_add(outside.fingerprint)),
             findings: Findings { ending: sieve.ending, notices, ..Findings::default() },

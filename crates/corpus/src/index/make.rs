@@ -13,11 +13,11 @@ use super::{
     given::{Strays, check_files},
     listing,
     options::IndexOptions,
-    synthetic,
+    shared_files, synthetic,
     vetter::NewVetter,
 };
 use crate::{
-    CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources, Waiver,
+    CorpusError, IndexProgress, Location, Manifest, NamedSource, Selection, Sources,
     cache::read_only_twin,
     default_manifest_path,
     doubt::Doubt,
@@ -41,7 +41,7 @@ pub fn index(
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Manifest, CorpusError> {
     let manifest = index_quietly(location, manifest_path, options, progress)?;
-    for doubt in doubts(&manifest).filter(|_| options.waiver == Waiver::Everything) {
+    for doubt in doubts(&manifest).filter(|_| options.waiver.everything) {
         tracing::warn!("going on under --trust-corpus, though {}", doubt.describe());
     }
     manifest.warn_of_what_it_leaves_out();
@@ -282,11 +282,9 @@ pub(super) fn mix(
         max_bad_rows = max_bad_rows.map(|most| most.saturating_sub(manifest.keys_of_bad_rows().len() as u64));
         Ok(Part { name: source.name().into(), manifest })
     };
-    write_mixture(
-        &sources.iter().enumerate().map(part).collect::<Result<Vec<_>, CorpusError>>()?,
-        &options.selection,
-        path,
-    )
+    let parts = sources.iter().enumerate().map(part).collect::<Result<Vec<_>, CorpusError>>()?;
+    options.raise(shared_files::find(sources, &parts)?.as_ref())?;
+    write_mixture(&parts, &options.selection, path)
 }
 
 pub(super) fn path_of_part(mixture: &Path, source: &NamedSource, selection: &Selection) -> PathBuf {

@@ -14,6 +14,7 @@ mod ranking;
 pub(crate) mod records;
 mod recover;
 mod schemas;
+mod shared_files;
 mod sorter;
 pub(crate) mod split_names;
 mod synthetic;

@@ -57,7 +57,7 @@ impl IndexOptions {
             refresh: false,
             sets_aside: false,
             has_begun: false,
-            waiver: Waiver::Nothing,
+            waiver: Waiver::default(),
             max_bad_rows: None,
             excused_rows: None,
             selection: Selection::default(),
@@ -89,7 +89,13 @@ impl IndexOptions {
     pub(crate) fn check(&self, location: &Location) -> Result<(), CorpusError> {
         let Selection { format, window, .. } = self.selection;
         let (problem, remedy) = match (location, format, window) {
-            (Location::Mixture(_), ..) => return Ok(()),
+            // Each source checks only its own staging folder, and only against itself.
+            (Location::Mixture(_), ..) => {
+                return self
+                    .staging
+                    .iter()
+                    .try_for_each(|it| location.refuse_path_inside("the staging folder", it));
+            }
             (Location::Synthetic(_), ..) if !self.selection.identity().is_empty() => (
                 "is generated, and has no files to select from",
                 "drop --format, --exclude and --columns, and any --validation",

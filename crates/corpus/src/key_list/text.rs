@@ -56,6 +56,12 @@ pub fn read(file: impl Read, reads_sources: bool, take: Take) -> Result<(), Fail
         if line.trim_ascii().is_empty() {
             continue;
         }
+        if line.trim_ascii_end().contains(&b'\r') {
+            return Err(Failure::Refused(
+                format!("has a carriage return inside line {at}"),
+                "end each line with \\n or \\r\\n, and write one that is a part of a key as \\r in a quoted key",
+            ));
+        }
         // A key may begin or end with a space, but a source's name has none.
         let (key, after_tab) = match memchr::memchr(b'\t', line) {
             Some(tab) => (&line[..tab], line[tab..].trim_ascii()),

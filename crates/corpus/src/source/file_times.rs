@@ -1,8 +1,8 @@
 //! Decides whether a file's times can stand for its contents.
 //!
 //! They can only if the file system sets the change time itself at each write. An image such as SquashFS has the times
-//! that its builder chose, and many FUSE programs repeat the modification time, which tools put back. Such times are
-//! whole seconds, where a clock's have a fraction. A file whose times prove nothing gets no version, and is read again.
+//! that its builder chose, and many FUSE programs repeat the modification time, which tools put back. So only listed
+//! FUSE programs count, and no time in whole seconds, which no clock gives. A file whose times prove nothing gets no version, and is read again.
 
 use std::{
     env, fs,
@@ -24,7 +24,10 @@ use crate::{
 // the old one. Set it where the files never change. See journal/times-that-prove-nothing.md.
 const TRUST_VARIABLE: &str = "RESHUFFLE_TRUST_FILE_TIMES";
 /// File systems that store any times that they are given, fractions too.
-const IMAGES: [&str; 6] = ["cramfs", "erofs", "fuse.erofsfuse", "iso9660", "squashfs", "udf"];
+const IMAGES: [&str; 5] = ["cramfs", "erofs", "iso9660", "squashfs", "udf"];
+/// FUSE programs that keep a change time of their own, or pass on that of a disk. Any other may make its times up.
+const SOUND_PROGRAMS: [&str; 5] =
+    ["fuse.ceph-fuse", "fuse.fuse-overlayfs", "fuse.glusterfs", "fuse.juicefs", "fuse.mergerfs"];
 /// File systems and FUSE programs that note each write, but only to the second.
 const WITH_COARSE_CLOCKS: [&str; 4] = ["beegfs", "fuse.s3fs", "lustre", "mountpoint-s3"];
 
@@ -38,11 +41,12 @@ enum Trusted {
 
 impl Trusted {
     fn on(mount: Option<Mount>) -> Self {
+        let is_a_program = mount.as_ref().is_some_and(|it| it.kind.starts_with("fuse"));
         let name = mount.map(|it| if it.kind == "fuse" { it.source } else { it.kind }).unwrap_or_default();
         let is_among = |names: &[&str]| names.contains(&name.as_str());
         if is_among(&WITH_COARSE_CLOCKS) {
             Self::All
-        } else if is_among(&IMAGES) {
+        } else if is_among(&IMAGES) || is_a_program && !is_among(&SOUND_PROGRAMS) {
             Self::None
         } else {
             Self::WithFraction
@@ -100,12 +104,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_known_file_systems_are_trusted_in_whole_seconds() {
+    fn only_known_programs_are_trusted_and_only_known_file_systems_in_whole_seconds() {
         let on = |kind: &str, source: &str| {
             Trusted::on(Some(Mount { kind: kind.into(), source: source.into(), options: String::new() }))
         };
         assert_eq!([on("lustre", "mds@tcp:/fs"), on("fuse", "mountpoint-s3")], [Trusted::All; 2]);
-        assert_eq!([on("fuse.squashfuse", "lustre"), Trusted::on(None)], [Trusted::WithFraction; 2]);
+        assert_eq!(
+            [on("ext4", "/dev/sda"), on("fuse.juicefs", ""), Trusted::on(None)],
+            [Trusted::WithFraction; 3]
+        );
+        assert_eq!(
+            [on("fuse.squashfuse", "lustre"), on("fuse", "mine"), on("fuseblk", "")],
+            [Trusted::None; 3]
+        );
         assert_eq!(on("erofs", "/dev/loop0"), Trusted::None);
     }
 }

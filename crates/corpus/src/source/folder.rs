@@ -10,7 +10,7 @@ use std::{
         fs::{FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, Location,
+    doubt::Doubt,
     error::shown,
     file_kind::{Sidecar, may_be_a_record, may_hold_many_samples},
     filter::Filter,
@@ -35,6 +36,7 @@ pub struct Folder {
     /// The file's name, if the corpus is one file and not all of `root`.
     only: Option<Vec<u8>>,
     times: Arc<FileTimes>,
+    denial: OnceLock<Doubt>,
 }
 
 /// A folder on the way to a file, or one that holds such a folder.
@@ -62,7 +64,13 @@ fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
 
 impl Folder {
     fn at(location: Location, root: &Path, only: Option<&[u8]>) -> Self {
-        Self { location, root: root.into(), only: only.map(Vec::from), times: Arc::default() }
+        Self {
+            location,
+            root: root.into(),
+            only: only.map(Vec::from),
+            times: Arc::default(),
+            denial: OnceLock::new(),
+        }
     }
 
     pub fn new(path: &Path) -> Result<Self, CorpusError> {
@@ -218,6 +226,7 @@ impl Source for Folder {
         let Some(root) = self.root.canonicalize().ok().filter(|_| self.only.is_none()) else {
             return Ok(None);
         };
+        let mut denial = None;
         for folder in root.ancestors().skip(1) {
             for (log, usual_names) in Sidecar::LOG_FOLDERS {
                 let path = folder.join(log);
@@ -226,7 +235,13 @@ impl Source for Folder {
                 {
                     Ok(entries) => entries.flatten().map(|entry| entry.file_name()).collect(),
                     Err(error) if error.is_transient() => return Err(error),
-                    Err(_) => {
+                    Err(error) => {
+                        // A folder that may be entered shows whether it has the usual names.
+                        if Doubt::of_a_denial(&error).is_some()
+                            && path.join(usual_names[0]).try_exists().is_err()
+                        {
+                            denial = Some(error);
+                        }
                         usual_names.iter().filter(|name| path.join(name).exists()).map(Into::into).collect()
                     }
                 };
@@ -236,7 +251,15 @@ impl Source for Folder {
                 }
             }
         }
-        Ok(None)
+        denial.map_or(Ok(None), Err)
+    }
+
+    fn note_a_denial(&self, doubt: Doubt) {
+        _ = self.denial.set(doubt);
+    }
+
+    fn unanswered(&self) -> Option<Doubt> {
+        self.denial.get().cloned()
     }
 
     fn enclosing_folders(&self) -> Vec<(Box<dyn Source>, Vec<u8>)> {

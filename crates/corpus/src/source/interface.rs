@@ -76,7 +76,7 @@ pub trait Source: Send + Sync {
     /// Reports every file that passes the filter, in any order and from any thread.
     fn list(&self, filter: &Filter, found: &(dyn Fn(File) + Sync)) -> Result<(), CorpusError>;
 
-    /// The log and the name of a table that the corpus lies inside, as far as this user may look.
+    /// The log and the name of a table that the corpus lies inside. If it finds none, it fails with any denial on the way.
     fn table_above(&self) -> Result<Option<(Sidecar, String)>, CorpusError>;
 
     /// The folder to which paths are relative, and all that hold it. With each comes the way back down, which is empty
@@ -99,7 +99,10 @@ pub trait Source: Send + Sync {
     /// A file beside those that the corpus names, and a source that reads it. `None` if this user sees none.
     fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError>;
 
-    /// A file that [`Self::companion`] has reported as absent only because the server kept failing for it.
+    /// From now on, [`Self::unanswered`] says that a check has not been made.
+    fn note_a_denial(&self, _doubt: Doubt) {}
+
+    /// A file that a check has done without, only because the server kept failing for it or denied it.
     fn unanswered(&self) -> Option<Doubt> {
         None
     }

@@ -145,7 +145,7 @@ impl Vetting<'_> {
         let path = &input.file.path;
         let Some(hash) = hash_of_checksums(file_name(path)) else { return Ok(None) };
         let digits = NamedHash::new(&hash).map_or(0, |it| it.finish().len());
-        let text = if_readable(input.read(0..input.size().min(MOST_BYTES)))?;
+        let text = if_readable(self.source, input.read(0..input.size().min(MOST_BYTES)))?;
         let (lines, flaw) = match &text {
             None => (Vec::new(), Some("can be read".into())),
             Some(_) if input.size() > MOST_BYTES => {
@@ -195,7 +195,7 @@ impl Vetting<'_> {
             let (list, name) = (self.source.name(&list.path), name.unwrap_or_default());
             (!is_right).then(|| format!("does not have the checksum that {list} gives{name}"))
         });
-        Ok(if_readable(read)?
+        Ok(if_readable(self.source, read)?
             .and(problem)
             .map(|it| Doubt::new(DoubtKind::ShortShard, self.source.name(&shard.path), it)))
     }

@@ -28,7 +28,8 @@ pub fn find(corpus: &Vetting) -> Verdict {
         }
         let mut by_start = BTreeMap::new();
         for file in files {
-            let start = if_readable(unpacked_start(corpus.input(file)))?.filter(|start| !start.is_empty());
+            let start = if_readable(corpus.source, unpacked_start(corpus.input(file)))?
+                .filter(|start| !start.is_empty());
             let Some(start) = start else { continue };
             if let Some(first) = by_start.insert(*blake3::hash(&start).as_bytes(), file) {
                 let first = corpus.source.name(&first.path);

@@ -45,7 +45,7 @@ impl Counts {
         let stats =
             corpus.records.iter().filter_map(|it| Some((it, counted_by(&it.path).filter(is_judged)?)));
         let counts = on_threads(corpus.source.useful_concurrency(), stats.collect(), |(file, shard)| {
-            let json = if_readable(corpus.input(file).read(0..file.stamp.bytes))?;
+            let json = if_readable(corpus.source, corpus.input(file).read(0..file.stamp.bytes))?;
             let stats = json.and_then(|json| serde_json::from_slice::<Stats>(&json).ok());
             Ok::<_, CorpusError>(stats.map(|it| (shard, (it.successes, corpus.source.name(&file.path)))))
         })?;

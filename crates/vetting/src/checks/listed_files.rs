@@ -111,7 +111,7 @@ fn apply<'a>(
     else {
         let is_damaged = match documents {
             Some(documents) => documents.iter().any(|(_, text)| is_meant_as_a_list(kind, text, source)),
-            // Another user's README may lie anywhere above the corpus.
+            // A README above the corpus may be no card. If it was denied, that is a doubt of its own.
             None => {
                 (kind != Sidecar::DatasetCard || way_down.is_empty()) && !has_a_page_for_any_path(source)?
             }
@@ -169,7 +169,8 @@ fn fetch(
         files.drain(..files.iter().rposition(|file| file.path.ends_with(b".compact")).unwrap_or(0));
     }
     let read = |file: &File| {
-        let text = if_readable(Input::new(source, file, corpus.meter).read(0..file.stamp.bytes))?;
+        let text =
+            if_readable(corpus.source, Input::new(source, file, corpus.meter).read(0..file.stamp.bytes))?;
         Ok(text.map(|text| (name(file), text.strip_prefix(BYTE_ORDER_MARK).map(Vec::from).unwrap_or(text))))
     };
     files.into_iter().map(read).collect()

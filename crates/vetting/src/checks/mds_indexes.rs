@@ -51,7 +51,8 @@ impl MdsIndexes {
         let Some((source, file)) = heeded(source, &[folder, b"index.json"].concat(), corpus.exclude)? else {
             return Ok(());
         };
-        let json = if_readable(Input::new(&*source, &file, corpus.meter).read(0..file.stamp.bytes))?;
+        let json =
+            if_readable(corpus.source, Input::new(&*source, &file, corpus.meter).read(0..file.stamp.bytes))?;
         // Other programs use that name too, and a site may have a page for every path.
         let index = json.and_then(|it| serde_json::from_slice::<MdsIndex>(&it).ok());
         let mut by_folder = BTreeMap::<Vec<u8>, Listed>::new();
@@ -115,7 +116,8 @@ fn difference_from_a_twin(shard: Input, listed: &Listed) -> Result<Option<String
         // One of another size is itself stale, or is a site's page for any path.
         let twin = shard.source.companion(path)?.filter(|it| form.bytes == Some(it.1.stamp.bytes));
         if let Some((source, twin)) = twin
-            && let Some(theirs) = if_readable(contents(Input::new(&*source, &twin, shard.meter)))?
+            && let Some(theirs) =
+                if_readable(shard.source, contents(Input::new(&*source, &twin, shard.meter)))?
             && theirs != contents(shard)?
         {
             return Ok(Some(format!(

@@ -25,7 +25,7 @@ use std::ops::Deref;
 
 use reshuffle_corpus::{
     CorpusError,
-    vet::{Companion, File, FileKind, Filter, FormatError, Input, ListedCorpus, Source},
+    vet::{Companion, Doubt, File, FileKind, Filter, FormatError, Input, ListedCorpus, Source},
 };
 
 use self::outer_lists::OuterLists;
@@ -71,10 +71,15 @@ impl Vetting<'_> {
     }
 }
 
-/// `None` for a file that is damaged or that this user may not read: it says nothing. An outage is still an error.
-fn if_readable<T>(read: Result<T, FormatError>) -> Result<Option<T>, CorpusError> {
+/// `None` for a file that is damaged, and so says nothing. An outage is an error, and a denial becomes a doubt about the
+/// `corpus`.
+fn if_readable<T>(corpus: &dyn Source, read: Result<T, FormatError>) -> Result<Option<T>, CorpusError> {
     match read {
         Err(FormatError::Other(error)) if error.is_transient() => Err(error),
+        Err(FormatError::Other(error)) => {
+            Doubt::of_a_denial(&error).into_iter().for_each(|it| corpus.note_a_denial(it));
+            Ok(None)
+        }
         read => Ok(read.ok()),
     }
 }

@@ -8,14 +8,8 @@ use reshuffle_corpus::{
 };
 use rustc_hash::FxHashMap;
 
-/// About so many rows are looked for in other configurations, in all and for one file at least.
-const PROBES: usize = 1 << 20;
-const LEAST_PROBES_A_FILE: usize = 64;
-/// A file repeats another configuration if more than one in so many of its rows are found there.
-const REPEATS_ONE_IN: usize = 8;
-/// The same for a file whose own rows all differ, so that none is likely to be found by chance.
-const UNIQUE_REPEATS_ONE_IN: usize = 100;
-const LEAST_UNIQUE_REPEATS: usize = 8;
+/// So many rows of all configurations but the largest are held in memory, in about 1 GB.
+const MOST_ROWS_TO_COMPARE: u64 = 1 << 24;
 
 /// By path, the files that a card with several configurations names.
 #[derive(Default)]
@@ -31,22 +25,11 @@ pub struct Config {
     pub is_for_validation: bool,
 }
 
-/// A file's rows with the lowest hashes.
-struct Probes<'a> {
-    path: &'a [u8],
-    hashes: Vec<u64>,
-    are_unique: bool,
-}
-
 impl Config {
     fn describe(&self) -> String {
         let Self { name, card, .. } = self;
         let remark = if self.is_other { ", and not the default," } else { "" };
         format!("is of the configuration {name}{remark} in {card}")
-    }
-
-    fn may_not_repeat(&self, other: &Self) -> bool {
-        self.name != other.name && self.card == other.card
     }
 }
 
@@ -58,9 +41,6 @@ impl Configs {
     }
 
     /// `contents` gives a hash of each of a file's samples.
-    ///
-    /// One pass is enough, from the file with the fewest rows to that with the most. A later file is searched for all
-    /// probes so far. An earlier one that has a probe has made it a probe too, since fewer rows compete there.
     pub fn find_repeated(
         &self,
         source: &dyn Source,
@@ -68,50 +48,44 @@ impl Configs {
         contents: impl Fn(&IndexedFile) -> Result<Vec<u64>, CorpusError> + Sync,
     ) -> Verdict {
         let mut files = Vec::from_iter(files.iter().filter_map(|it| Some((it, self.0.get(&it.file.path)?))));
-        files.sort_by_key(|(it, _)| it.samples.count);
-        let probes_a_file = LEAST_PROBES_A_FILE.max(PROBES / files.len().max(1));
-        // For each probe, the first configuration that has it, and whether another has it too.
-        let (mut seen, mut all_probes) = (FxHashMap::<u64, (&Config, bool)>::default(), Vec::new());
-        for batch in files.chunks(FILES_AT_ONCE) {
-            let read = |number: usize| contents(batch[number].0).map(|hashes| (number, hashes));
-            let read = on_threads(FILES_AT_ONCE, Vec::from_iter(0..batch.len()), read)?;
-            for (&(file, config), mut hashes) in batch.iter().zip(BTreeMap::from_iter(read).into_values()) {
-                let rows = hashes.len();
-                hashes.sort_unstable();
-                hashes.dedup();
-                for (rank, &hash) in hashes.iter().enumerate() {
-                    match seen.get_mut(&hash) {
-                        Some((first, is_shared)) => *is_shared |= first.may_not_repeat(config),
-                        None if rank < probes_a_file => _ = seen.insert(hash, (config, false)),
-                        None => {}
+        let mut rows = BTreeMap::<_, u64>::new();
+        for (file, config) in &files {
+            *rows.entry((&config.card, &config.name)).or_default() += file.samples.count;
+        }
+        let Some((&largest, &most)) = rows.iter().max_by_key(|it| it.1) else { return Ok(None) };
+        let is_largest = |config: &Config| (&config.card, &config.name) == largest;
+        files.sort_by_key(|(_, config)| is_largest(config));
+        // What is left out should not be the default, and of two others be the smaller.
+        let doubt = |pair: [(&IndexedFile, &Config); 2], problem: &str| {
+            let (file, config) = pair
+                .into_iter()
+                .min_by_key(|it| {
+                    (!it.1.is_other, it.1.is_other.then_some(it.0.samples.count), &it.0.file.path)
+                })
+                .expect("there are two");
+            let problem =
+                format!("{}, and {problem} rows of another, which would come twice", config.describe());
+            Ok(Some(Doubt::new(DoubtKind::Doubled, source.name(&file.file.path), problem)))
+        };
+        if rows.values().sum::<u64>() - most > MOST_ROWS_TO_COMPARE {
+            return doubt([files[0], files[files.len() - 1]], "is too large to be searched for");
+        }
+        let mut first_with = FxHashMap::<(u64, &str), usize>::default();
+        for batch in Vec::from_iter(0..files.len()).chunks(FILES_AT_ONCE) {
+            let read = |number: usize| contents(files[number].0).map(|hashes| (number, hashes));
+            for (number, hashes) in BTreeMap::from_iter(on_threads(FILES_AT_ONCE, batch.into(), read)?) {
+                let config = files[number].1;
+                for hash in hashes.into_iter().map(|it| (it, config.card.as_str())) {
+                    match first_with.get(&hash).map(|&first| files[first]) {
+                        Some(first) if first.1.name != config.name => {
+                            return doubt([first, files[number]], "repeats");
+                        }
+                        None if !is_largest(config) => _ = first_with.insert(hash, number),
+                        _ => {}
                     }
                 }
-                let (are_unique, lowest) = (hashes.len() == rows, hashes.iter().take(probes_a_file));
-                all_probes.push(Probes {
-                    path: &file.file.path,
-                    hashes: lowest.copied().collect(),
-                    are_unique,
-                });
             }
         }
-        let shared = |probes: &Probes| probes.hashes.iter().filter(|hash| seen[hash].1).count();
-        if !all_probes.iter().any(|probes| probes.repeat(shared(probes))) {
-            return Ok(None);
-        }
-        // What is left out should not be the default.
-        let sharing = all_probes.iter().filter(|probes| shared(probes) > 0);
-        let named = sharing.min_by_key(|it| (!self.0[it.path].is_other, !it.repeat(shared(it)), it.path));
-        Ok(named.map(|Probes { path, .. }| {
-            let said = self.0[*path].describe();
-            let problem = format!("{said}, and repeats rows of another, which would come twice");
-            Doubt::new(DoubtKind::Doubled, source.name(path), problem)
-        }))
-    }
-}
-
-impl Probes<'_> {
-    fn repeat(&self, shared: usize) -> bool {
-        let is_no_chance = self.are_unique && shared >= LEAST_UNIQUE_REPEATS;
-        shared * if is_no_chance { UNIQUE_REPEATS_ONE_IN } else { REPEATS_ONE_IN } > self.hashes.len()
+        Ok(None)
     }
 }

@@ -36,7 +36,10 @@ pub fn find_stale(corpus: &Vetting) -> Verdict {
     for (folder, shards) in by_folder {
         let state = heeded(corpus.source, &[folder, b"state.json"].concat(), corpus.exclude)?;
         let Some((source, state)) = state else { continue };
-        let json = if_readable(Input::new(&*source, &state, corpus.meter).read(0..state.stamp.bytes))?;
+        let json = if_readable(
+            corpus.source,
+            Input::new(&*source, &state, corpus.meter).read(0..state.stamp.bytes),
+        )?;
         let Some(saved) = json.and_then(|it| serde_json::from_slice::<Saved>(&it).ok()?.data_files) else {
             continue;
         };

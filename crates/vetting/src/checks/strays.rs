@@ -119,7 +119,8 @@ fn find_by_contents(corpus: &Vetting, card_names_tables: bool) -> Verdict {
     let may_hold_records = |file: &&File| {
         is_one_sample(corpus, file) && (is_container(&file.path) || has_ending(&file.path, &["json", "txt"]))
     };
-    let look_into = |file| if_readable(Contents::of(corpus.input(file))).map(|it| Some((file, it??)));
+    let look_into =
+        |file| if_readable(corpus.source, Contents::of(corpus.input(file))).map(|it| Some((file, it??)));
     // Among many files, only a table or an archive can be refused, and none of a few hundred bytes.
     let may_be_refused = |file: &&File| {
         count <= MOST_ARRAYS || is_countable(&file.path) && (is_one_of_few || file.stamp.bytes > 512)

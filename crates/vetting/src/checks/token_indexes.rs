@@ -42,7 +42,11 @@ pub fn read(corpus: &Vetting) -> Result<Vec<Pair>, CorpusError> {
         else {
             return Ok(None);
         };
-        Ok(Some(Pair { index_path, tokens_path, index: if_readable(TokenIndex::read(input))?.flatten() }))
+        Ok(Some(Pair {
+            index_path,
+            tokens_path,
+            index: if_readable(corpus.source, TokenIndex::read(input))?.flatten(),
+        }))
     };
     let read_beside = |file: &File| {
         let path = TOKEN_INDEXES.iter().find_map(|(tokens, index)| renamed(&file.path, tokens, index));

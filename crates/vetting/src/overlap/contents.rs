@@ -8,7 +8,7 @@ use reshuffle_corpus::{
     CorpusError, Manifest, Patience,
     vet::{
         ByPath, Extent, File, FileKind, Files, Filter, IndexedFile, Input, Offer, ProgressMeter, Renamed,
-        Source, Stamp, Storage, connect, file_name, folder_of, root_of, scan, seal, split_compression,
+        Source, Stamp, Storage, connect, file_name, folder_of, root_of, scan, seal,
     },
 };
 use reshuffle_plan::SampleId;
@@ -27,12 +27,6 @@ pub struct Shared {
     pub suspected: u64,
     /// The number of them whose bytes the job has dropped, and trains on under no other key.
     pub dropped: u64,
-    /// Whether it has all samples of one of the job's shards, alone or with other files, or any that the job holds out.
-    pub is_no_chance: bool,
-    /// How many of those samples the job has in files of this name.
-    pub in_namesakes: u64,
-    /// How many of them have bytes that the job has under just one key.
-    pub unique: u64,
 }
 
 /// What the job does with some bytes. The last that applies counts.
@@ -106,9 +100,6 @@ pub fn shared<'a>(
         let it = most.entry(path).or_default();
         (it.samples, it.dropped) = (it.samples.max(more.samples), it.dropped.max(more.dropped));
         it.suspected = it.suspected.max(more.suspected);
-        it.is_no_chance |= more.is_no_chance;
-        it.in_namesakes = it.in_namesakes.max(more.in_namesakes);
-        it.unique = it.unique.max(more.unique);
     }
     Ok(most)
 }
@@ -123,62 +114,33 @@ fn count<'a>(
     let mut counts = Vec::from_iter(files.keys().map(|path| (&path[..], Shared::default())));
     let numbers = FxHashMap::from_iter(counts.iter().map(|it| it.0).zip(0u32..));
     let turns = files.values().map(|it| it.samples.count).sum::<u64>().div_ceil(SAMPLES_AT_ONCE);
-    let mut by_name = FxHashMap::<_, Vec<u32>>::default();
-    numbers.iter().for_each(|(path, &file)| by_name.entry(name_of(path)).or_default().push(file));
-    // For each shard of the job's, the offered files that have had all of its samples so far. `None` once one of them
-    // is in no file.
-    let mut holders = FxHashMap::<*const IndexedFile, Option<Vec<u32>>>::default();
     for turn in 0..turns {
-        // The first of each mark says what the job does with it, and whether it has it again.
-        let mut table = Vec::<(Mark, u32, Option<Use>, bool)>::new();
+        // The first of each mark says what the job does with it.
+        let mut table = Vec::<(Mark, u32, Option<Use>)>::new();
         offered(&mut |it, mark, _| {
-            table.extend((mark.0 % turns == turn).then(|| (mark, numbers[&it.file.path[..]], None, false)))
+            table.extend((mark.0 % turns == turn).then(|| (mark, numbers[&it.file.path[..]], None)))
         })?;
         if table.is_empty() {
             continue;
         }
         table.par_sort_unstable();
-        of_the_job(&mut |own, mark, usage| {
+        of_the_job(&mut |_, mark, usage| {
             let first = if mark.0 % turns == turn { table.partition_point(|it| it.0 < mark) } else { return };
-            let end = table.partition_point(|it| it.0 <= mark);
-            let alike = &mut table[first..end];
-            let has_it = |file: &u32| alike.binary_search_by_key(file, |it| it.1).is_ok();
-            if own.samples.count > 1 || own.copy.is_some() {
-                let all = || Some(alike.chunk_by(|a, b| a.1 == b.1).map(|it| it[0].1).collect());
-                let left = holders.entry(own).or_insert_with(all);
-                left.take_if(|_| alike.is_empty());
-                if let Some(left) = left {
-                    left.retain(has_it);
-                    left.shrink_to_fit();
-                }
-            }
-            if let Some(&(_, file, earlier, _)) = alike.first() {
-                let namesakes = by_name.get(name_of(&own.file.path)).into_iter().flatten().copied();
-                namesakes.filter(has_it).for_each(|it| counts[it as usize].1.in_namesakes += 1);
-                alike[0] = (mark, file, earlier.max(Some(usage)), earlier.is_some());
+            if let Some((.., earlier)) = table.get_mut(first).filter(|it| it.0 == mark) {
+                *earlier = Some(usage).max(*earlier);
             }
         })?;
         for alike in table.chunk_by(|a, b| a.0 == b.0) {
-            let (.., Some(usage), is_repeated) = alike[0] else { continue };
-            for &(_, file, ..) in alike {
+            let Some(usage) = alike[0].2 else { continue };
+            for &(_, file, _) in alike {
                 let shared = &mut counts[file as usize].1;
                 shared.suspected += 1;
                 shared.dropped += u64::from(usage == Use::Dropped);
-                shared.is_no_chance |= usage == Use::HeldOut;
-                shared.unique += u64::from(!is_repeated);
             }
         }
     }
-    if holders.values().flatten().any(Vec::is_empty) {
-        counts.iter_mut().for_each(|(_, it)| it.is_no_chance |= it.unique > 0);
-    }
-    holders.into_values().flatten().flatten().for_each(|it| counts[it as usize].1.is_no_chance = true);
     counts.retain(|it| it.1.suspected > 0);
     Ok(counts)
-}
-
-fn name_of(path: &[u8]) -> &[u8] {
-    file_name(split_compression(path).0)
 }
 
 impl Side<'_> {

@@ -12,10 +12,6 @@ use super::contents::Shared;
 const NEW: &str = "--as-new";
 const COPY: &str = "--as-copy";
 const NAMES_SHOWN: usize = 5;
-/// Of the rows that the job has just once, fewer than these in a whole addition may be chance.
-const FEWEST_OLD_ROWS: u64 = 8;
-/// So may one in so many of a file's rows.
-const ROWS_A_CHANCE: u64 = 100;
 
 /// The verdicts hold for one addition, and no later one inherits them.
 #[derive(Clone, Debug, Default)]
@@ -53,9 +49,8 @@ struct Flag<'a> {
 #[derive(Default)]
 pub struct Ruling {
     pub copies: Vec<Vec<u8>>,
-    /// Each with the number of its samples that the job has.
-    pub taken_unasked: BTreeMap<Vec<u8>, u64>,
-    open: BTreeMap<Question, Vec<Vec<u8>>>,
+    /// Each file with how many of its samples the job seems to have, and how many it has in all.
+    open: BTreeMap<Question, Vec<(Vec<u8>, u64, u64)>>,
 }
 
 impl Verdicts {
@@ -90,11 +85,8 @@ impl Verdicts {
     ) -> Result<Ruling, CorpusError> {
         let (new, copies) = (Flag::new(NEW, &self.new)?, Flag::new(COPY, &self.copies)?);
         let mut ruling = Ruling::default();
-        let partly_equal = shared.iter().filter(|(path, it)| it.samples < files[**path].samples.count);
-        let all_unique: u64 = partly_equal.map(|(_, it)| it.unique).sum();
         for (path, file) in files {
-            let Shared { samples, suspected, dropped, is_no_chance, in_namesakes, unique } =
-                shared.get(&path[..]).copied().unwrap_or_default();
+            let Shared { samples, suspected, dropped } = shared.get(&path[..]).copied().unwrap_or_default();
             let has_nothing_new = samples == file.samples.count;
             let question = match (suspected, dropped, has_nothing_new) {
                 (_, 0, _) if !file.samples.is_empty() && is_excluded(path) => Question::Excluded,
@@ -104,26 +96,15 @@ impl Verdicts {
                 (.., true) => Question::Dropped,
                 (.., false) => Question::PartlyDropped,
             };
-            // Nearly every shard of text has a row that is equal by chance, and labels repeat. So does the name of a
-            // clip's `label.txt`, but not that of an original.
-            let is_usual = match question {
-                Question::PartlyEqual => {
-                    !is_no_chance
-                        && in_namesakes == 0
-                        && (all_unique < FEWEST_OLD_ROWS || unique * ROWS_A_CHANCE <= file.samples.count)
-                }
-                Question::Equal => samples == 1 && unique == 0 && in_namesakes != 1,
-                _ => false,
-            };
             let (as_new, as_copy) = (new.naming(path), copies.naming(path));
             if as_copy > as_new && has_nothing_new {
                 ruling.copies.push(path.clone());
-            } else if is_usual && (as_copy == Naming::None || !has_nothing_new) {
-                ruling.taken_unasked.extend(
-                    (as_new == Naming::None).then(|| (path.clone(), suspected.min(file.samples.count))),
-                );
             } else if as_new <= as_copy || dropped > 0 && as_new < Naming::ByItsPath {
-                ruling.open.entry(question).or_default().push(path.clone());
+                ruling.open.entry(question).or_default().push((
+                    path.clone(),
+                    suspected.min(file.samples.count),
+                    file.samples.count,
+                ));
             }
         }
         Ok(ruling)
@@ -157,17 +138,26 @@ impl Ruling {
             Question::PartlyEqual => (
                 "seems to have samples that the job has already, and may have new ones",
                 "leave such files out with --exclude GLOB and put the new samples in files of their own, or take them \
-                 whole with --as-new GLOB if those samples are meant to come twice",
+                 whole with --as-new GLOB if those samples are alike by chance, or meant to come twice",
             ),
         };
-        paths.sort_unstable();
-        let shown = paths.iter().step_by(paths.len().div_ceil(NAMES_SHOWN)).map(|it| printable(it));
+        // The likeliest copies come first, so that chance in the others does not hide them.
+        paths.sort_unstable_by(|a, b| {
+            (u128::from(b.1) * u128::from(a.2)).cmp(&(u128::from(a.1) * u128::from(b.2))).then(a.cmp(b))
+        });
+        let shown = paths.iter().step_by(paths.len().div_ceil(NAMES_SHOWN)).map(|it| printable(&it.0));
+        let (first, equal, all) = &paths[0];
+        let share = if (1..*all).contains(equal) {
+            format!("{equal} of its {all} samples, and no file has a larger share; ")
+        } else {
+            String::new()
+        };
         let problem = format!(
-            "{problem}, so nothing was added (files like it: {}, such as {})",
+            "{problem}, so nothing was added ({share}files like it: {}, such as {})",
             paths.len(),
             Vec::from_iter(shown).join(", ")
         );
-        Err(CorpusError::unusable(source.name(&paths[0]), problem, remedy))
+        Err(CorpusError::unusable(source.name(first), problem, remedy))
     }
 }
 

@@ -31,7 +31,7 @@ use super::{
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
     doubt::{Doubt, DoubtKind},
-    file_kind::{Sidecar, is_folder_marker},
+    file_kind::{Sidecar, file_name, folder_of, is_folder_marker},
     filter::Filter,
     key::printable,
     object_url::Store,
@@ -74,6 +74,8 @@ pub struct Objects {
     known_object: Arc<OnceLock<Path>>,
     /// The files that [`Self::look_for`] has given up on, by their URLs, each with its last failure.
     unanswered: Arc<Mutex<BTreeMap<String, String>>>,
+    /// The first file that a check was denied.
+    denial: Arc<OnceLock<Doubt>>,
     /// A companion's one file need not exist, and a site may have a page for every path.
     is_companion: bool,
     abandoned: watch::Receiver<()>,
@@ -103,6 +105,7 @@ impl Objects {
             only: only.map(Arc::from),
             known_object: Arc::default(),
             unanswered: Arc::default(),
+            denial: Arc::default(),
             is_companion: false,
             abandoned: traffic::watch_for_abandonment(),
         })
@@ -134,6 +137,7 @@ impl Objects {
             return Ok(None);
         }
         if listed.size > 0 && listed.e_tag.is_some() && !has_children && !self.store.is_web() {
+            self.known_object.get_or_init(|| listed.location.clone());
             return Ok(Some(File { path: path.into(), stamp: stamp(&listed) }));
         }
         // Some stores list no ETags, and WebDAV may list others than it serves. And what is listed as `cat` may be
@@ -203,6 +207,9 @@ impl Objects {
                 Ok(meta) => return Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
                 Err(Failure { status: Some(429), .. }) => return self.head(path).await,
                 Err(failure) if failure.is_outage() => failure,
+                Err(failure @ Failure { status: Some(401 | 403), .. }) => {
+                    return Err(failure.about(name, self.store));
+                }
                 Err(_) => return Ok(None),
             };
             let served = self.retrier.ask(|| self.client.objects.head(known)).await;
@@ -215,6 +222,34 @@ impl Objects {
                     return Ok(None);
                 }
             }
+        }
+    }
+
+    /// Stores deny a missing file to keys that may not list its folder. So a denial means "missing" if the keys work, a
+    /// made-up name beside the file is denied too, and the denial repeats. Any other is noted, and gives `None` too.
+    async fn look_past_a_denial(&self, path: &[u8]) -> Result<Option<File>, CorpusError> {
+        let is_denied =
+            |outcome: &Result<_, CorpusError>| outcome.as_ref().is_err_and(CorpusError::is_denied);
+        let first = self.look_for(path).await;
+        if !is_denied(&first) {
+            return first;
+        }
+        let made_up = [folder_of(path), b"no-such-", file_name(path)].concat();
+        let mut hides_what_it_lacks =
+            is_denied(&Self { only: None, ..self.clone() }.look_for(&made_up).await);
+        if let Some(known) = self.known_object.get() {
+            let served = self.retrier.ask(|| self.client.objects.head(known)).await;
+            hides_what_it_lacks &= served.is_ok();
+        }
+        match self.look_for(path).await {
+            Err(error) if error.is_denied() => {
+                Doubt::of_a_denial(&error)
+                    .into_iter()
+                    .filter(|_| !hides_what_it_lacks)
+                    .for_each(|it| self.note_a_denial(it));
+                Ok(None)
+            }
+            outcome => outcome,
         }
     }
 
@@ -350,14 +385,16 @@ impl Objects {
             found => return found,
         }
         let bucket = Self { root: String::new(), ..self.clone() };
+        let mut denial = None;
         for path in usual_names.iter().map(|name| format!("{folder}{name}")) {
             match bucket.look_for(path.as_bytes()).await {
                 Ok(Some(_)) => return Ok(Sidecar::of(path.as_bytes()).map(|(log, _)| log)),
                 Err(error) if error.is_transient() => return Err(error),
+                Err(error) if error.is_denied() => denial = Some(error),
                 _ => {}
             }
         }
-        Ok(None)
+        denial.map_or(Ok(None), Err)
     }
 
     async fn get(&self, object: &Path, options: &GetOptions, bytes: u64) -> Result<GetResult, Failure> {
@@ -557,16 +594,20 @@ impl Source for Objects {
     }
 
     fn table_above(&self) -> Result<Option<(Sidecar, String)>, CorpusError> {
-        let mut table = &self.root[..];
+        let (mut table, mut denial) = (&self.root[..], None);
         while let Some(inner) = table.strip_suffix('/').filter(|_| self.only.is_none()) {
             table = &inner[..inner.rfind('/').map_or(0, |slash| slash + 1)];
             for (folder, usual_names) in Sidecar::LOG_FOLDERS {
-                if let Some(log) = block_on(self.log_in(&format!("{table}{folder}/"), usual_names))? {
-                    return Ok(Some((log, printable(format!("{}{table}", self.url).as_bytes()))));
+                match block_on(self.log_in(&format!("{table}{folder}/"), usual_names)) {
+                    Ok(Some(log)) => {
+                        return Ok(Some((log, printable(format!("{}{table}", self.url).as_bytes()))));
+                    }
+                    Err(error) if error.is_denied() => _ = denial.get_or_insert(error),
+                    outcome => _ = outcome?,
                 }
             }
         }
-        Ok(None)
+        denial.map_or(Ok(None), Err)
     }
 
     fn enclosing_folders(&self) -> Vec<(Box<dyn Source>, Vec<u8>)> {
@@ -588,16 +629,20 @@ impl Source for Objects {
             is_companion: true,
             ..self.clone()
         };
-        match block_on(source.look_for(path)) {
+        match block_on(source.look_past_a_denial(path)) {
             Ok(Some(file)) => Ok(Some((Box::new(source), file))),
             Err(error) if error.is_transient() => Err(error),
             _ => Ok(None),
         }
     }
 
+    fn note_a_denial(&self, doubt: Doubt) {
+        _ = self.denial.set(doubt);
+    }
+
     fn unanswered(&self) -> Option<Doubt> {
         let unanswered = self.unanswered.lock().unwrap();
-        let (name, cause) = unanswered.first_key_value()?;
+        let Some((name, cause)) = unanswered.first_key_value() else { return self.denial.get().cloned() };
         let more = Some(unanswered.len() - 1).filter(|&it| it > 0).map(|it| format!(" and {it} more"));
         let more = more.unwrap_or_default();
         let problem = format!("may describe the corpus, but the server keeps failing for it{more}: {cause}");
