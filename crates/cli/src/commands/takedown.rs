@@ -5,6 +5,8 @@ use std::{
     fs,
     io::{BufWriter, Write, stdout},
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -12,6 +14,7 @@ use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{
     CorpusError, Inspector, KeyList, Location, Manifest, NamedSource, Sources, manifest_cache, quoted,
 };
+use reshuffle_master::LEASE;
 use reshuffle_plan::grid::SampleSet;
 use reshuffle_program::{
     corpus::named_source,
@@ -23,6 +26,9 @@ use reshuffle_program::{
 };
 
 use crate::run_argument::Unconfirmed;
+
+/// A job that cannot reach the manifest goes by its last look for the [`LEASE`]. The second is for clocks that drift.
+const HEARD_WITHIN: Duration = LEASE.saturating_add(Duration::from_secs(1));
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,9 +45,14 @@ pub struct Args {
     #[arg(long, value_name = "NAME=PATH_OR_URL")]
     #[arg(value_parser = OsStringValueParser::new().try_map(named_source))]
     source: Vec<NamedSource>,
+    /// Exit once the takedown is written, and not 31 s later. Running jobs may not have heard of it by then
+    // Saves the 31 s. Off, since a job whose store fails just then may still begin epochs with the samples. Turn it on
+    // where no job runs, or for all but the last of several takedowns. See journal/one-gate-with-a-lease.md.
+    #[arg(long)]
+    no_wait: bool,
 }
 
-pub fn run(Args { manifest: place, keys, corpus, source }: Args) -> Result<()> {
+pub fn run(Args { manifest: place, keys, corpus, source, no_wait }: Args) -> Result<()> {
     let mut list = KeyList::open("--keys", &keys)?;
     if matches!(&place, ManifestPlace::Path(path) if is_a_working_copy(path)) {
         bail!(Refused(format!(
@@ -62,6 +73,15 @@ pub fn run(Args { manifest: place, keys, corpus, source }: Args) -> Result<()> {
         true => error,
         false => Unconfirmed(format!("{error:#}")).into(),
     })?;
+    let seconds = HEARD_WITHIN.as_secs();
+    if no_wait {
+        logging::warning(&format!("running jobs may not have heard of it yet; all will have in {seconds} s"));
+    } else {
+        logging::notice(&format!(
+            "it is written; waiting {seconds} s, until every running job has heard of it"
+        ));
+        thread::sleep(HEARD_WITHIN);
+    }
     let earlier = samples.len() - new;
     let earlier = if earlier == 0 { String::new() } else { format!("; {earlier} were down already") };
     // The takedown is kept, whether or not that can be said.
