@@ -183,6 +183,12 @@ impl Master {
         self.exchange_news(now, &mut Outbox::default());
     }
 
+    /// Takes in the changes of the corpus from a record in etcd that the master does not start from. Fails if the job
+    /// cannot have them.
+    pub fn take_changes_in_etcd(&mut self, record: &JobRecord) -> Result<(), String> {
+        self.council.take_changes_in_etcd(record)
+    }
+
     /// Gives it the settings with which to found the job. It uses them only if no holder has a record.
     pub fn offer_settings(&mut self, spec: JobSpec) {
         if self.council.current().is_none() {

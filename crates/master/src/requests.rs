@@ -23,6 +23,9 @@ const FOUND_WITHIN: Duration = ms(4000);
 const MAY_HAVE_RUN_ELSEWHERE: &str = "nothing was added, since no trainer has had a slice on these machines yet, and \
     the job may have later checkpoints from others; repeat this once training has begun";
 
+const IS_FOR_ANOTHER_JOB: &str = "nothing was changed, since another job has this master's address now than when \
+    the command began; repeat it once the job that you mean runs again";
+
 pub struct Request {
     pub wish: Wish,
     pub id: RequestId,
@@ -109,7 +112,11 @@ impl Master {
 
     /// The job's settings, once the wish has followed those decisions.
     pub(crate) fn spec_after(&self, wish: &Wish, base: &Decisions) -> Result<JobSpec, String> {
-        let Wish::Corpus(change) = wish else { return Ok(base.spec.clone()) };
+        let Wish::Corpus(wanted) = wish else { return Ok(base.spec.clone()) };
+        let (job, change) = &**wanted;
+        if !job.fits(base) {
+            return Err(IS_FOR_ANOTHER_JOB.into());
+        }
         let last_release = base.release.as_ref().map(|release| (release.serial, release.epoch));
         let spec = base.spec.changed(change, last_release).map_err(|error| error.to_string())?;
         let most_bytes = self.council.room_for_drops(&base.roster.members);

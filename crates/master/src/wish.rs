@@ -2,14 +2,17 @@
 
 use reshuffle_agreement::Word;
 use reshuffle_plan::{JobSpec, Membership, grid::CorpusChange};
-use reshuffle_wire::control::{JoiningId, Roster};
+use reshuffle_wire::{
+    control::{JoiningId, Roster},
+    record::MeantJob,
+};
 
 use crate::roster;
 
 pub enum Wish {
     Change { add: Vec<String>, remove: Vec<String>, is_forced: bool },
     TakeIn { joining: Vec<(String, JoiningId)>, returning: Vec<String> },
-    Corpus(Box<CorpusChange>),
+    Corpus(Box<(MeantJob, CorpusChange)>),
     Init,
 }
 

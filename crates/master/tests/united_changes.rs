@@ -7,7 +7,10 @@ use reshuffle_plan::{
     JobSpec, SampleId, SchemeKind, SizeProfile,
     grid::{CorpusChange, GridSpec, Removal, SampleSet},
 };
-use reshuffle_wire::{control::ToMaster, record::JobHolder};
+use reshuffle_wire::{
+    control::ToMaster,
+    record::{JobHolder, MeantJob},
+};
 
 /// Each side has dropped one sample in so many. A worker of the other side comes back.
 fn united(samples: u64, one_in: usize) -> Job {
@@ -22,7 +25,8 @@ fn united(samples: u64, one_in: usize) -> Job {
     job.route(&[1, 2], None);
     job.run_for(5);
     assert!(job.confirms(0, change(&[], &["w1", "w2"], true)));
-    assert!(job.confirms(0, ToMaster::ChangeCorpus(CorpusChange::Drop(ours).into())));
+    let meant = MeantJob::new(job.config.job.clone(), &job.spec);
+    assert!(job.confirms(0, ToMaster::ChangeCorpus((meant, CorpusChange::Drop(ours)).into())));
     other.payload.spec.grid.as_mut().unwrap().removals =
         vec![Removal { after_serial: 1, from_epoch: 1, samples: theirs }];
     job.workers[2].holder = JobHolder::new(other.number, other);

@@ -43,10 +43,7 @@ pub fn drop_behind_a_partition(is_forced: bool) -> Verdict {
         world.force(standby);
     }
     world.run_for(A_WHILE)?;
-    world.request(
-        standby,
-        ToMaster::ChangeCorpus(CorpusChange::Drop([SampleId(0)].into_iter().collect()).into()),
-    );
+    world.request_change(standby, CorpusChange::Drop([SampleId(0)].into_iter().collect()));
     world.run_for(A_WHILE)?;
     world.stop(Host::Trainer(0, 0), RESTART_AFTER, true);
     world.run_for(A_WHILE)
@@ -167,7 +164,7 @@ fn epoch_after_an_addition(is_ledger_restored: bool, slow_trainer: Option<Host>)
     let master = Host::Master(0);
     let backup = world.ledger_store(master).saved.clone();
     let addition = world.addition().ok_or("script: there is nothing to add")?;
-    world.request(master, ToMaster::ChangeCorpus(addition.into()));
+    world.request_change(master, addition);
     world.run_for(A_WHILE)?;
     let copies = [0, 1].map(|worker| world.folders[worker].disk.snapshot());
 
@@ -213,7 +210,7 @@ pub fn read_on_in_another_line(has_dropped: bool) -> Verdict {
     let first_release = world.launcher.borrow().release.clone();
     if has_dropped {
         let all_but_few = (0..20).map(SampleId).collect();
-        world.request(Host::Master(0), ToMaster::ChangeCorpus(CorpusChange::Drop(all_but_few).into()));
+        world.request_change(Host::Master(0), CorpusChange::Drop(all_but_few));
     }
     world.run_for(A_WHILE)?;
     world.release_once_more()?;

@@ -8,7 +8,7 @@ use reshuffle_plan::{
     grid::{Addition, CorpusChange, GridSpec, Source, Weight},
 };
 use reshuffle_store::{BlockingStore, MemoryDisk, Verified};
-use reshuffle_wire::control::ToMaster;
+use reshuffle_wire::{control::ToMaster, record::MeantJob};
 
 use crate::{
     faults::Fault,
@@ -179,7 +179,12 @@ impl World {
             let samples = self.scenario.corpus.sources().iter().sum();
             CorpusChange::Drop((0..=random.below(4)).map(|_| SampleId(random.within(0..samples))).collect())
         });
-        self.request(master, ToMaster::ChangeCorpus(change.into()));
+        self.request_change(master, change);
+    }
+
+    pub fn request_change(&mut self, master: Host, change: CorpusChange) {
+        let meant = MeantJob::new(self.scenario.job.clone(), &self.scenario.spec);
+        self.request(master, ToMaster::ChangeCorpus((meant, change).into()));
     }
 
     /// The worker comes back with XORs that pass their own hashes, but have wrong bytes.

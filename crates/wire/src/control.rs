@@ -141,8 +141,8 @@ pub enum ToMaster {
         #[serde(default)]
         force: bool,
     },
-    /// From an operator. Answered as `ChangeMembers` is.
-    ChangeCorpus(Box<reshuffle_plan::grid::CorpusChange>),
+    /// From an operator. Answered as `ChangeMembers` is, but never by `Overtaken`.
+    ChangeCorpus(Box<(crate::record::MeantJob, reshuffle_plan::grid::CorpusChange)>),
     /// From a worker that is about to hand over a slice. Answered by `RecordIsLatest` with the same number.
     CheckRecord { number: u64 },
     /// A worker's answer to `Ping`.

@@ -110,6 +110,27 @@ impl Decisions {
     }
 }
 
+/// The job for which a change of the corpus was worked out. That can take hours, in which another job may get its address.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MeantJob {
+    name: Option<JobName>,
+    id: JobId,
+    /// The digests of its additions, which decide what the ids of added samples mean.
+    additions: Vec<[u8; 32]>,
+}
+
+impl MeantJob {
+    pub fn new(name: Option<JobName>, spec: &JobSpec) -> Self {
+        Self { name, id: spec.id(), additions: spec.additions().iter().map(|it| it.digest).collect() }
+    }
+
+    /// Whether these decisions are of that job, as it was or with more changes.
+    pub fn fits(&self, decided: &Decisions) -> bool {
+        let found = Self::new(decided.name.clone(), &decided.spec);
+        (&found.name, found.id) == (&self.name, self.id) && found.additions.starts_with(&self.additions)
+    }
+}
+
 /// The settings that a master's flags can contradict, and the id that they come to.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobKey {

@@ -24,6 +24,7 @@ use reshuffle_program::{
 use reshuffle_vetting::Verdicts;
 use reshuffle_wire::{
     control::{LaunchId, ToMaster},
+    record::MeantJob,
     status::{Presence, Status},
 };
 
@@ -239,7 +240,7 @@ impl Args {
         }
         // For a sender that shares the job's folder, and not this user's cache.
         _ = job.manifests.keep_beside(&job.manifests.own_place(), Some(&manifest));
-        let grid = self.put(change)?;
+        let grid = self.put(job, change)?;
         let added = grid.added().find(|(source, it)| source.name == name && it.digest == digest);
         Ok((
             added
@@ -263,7 +264,7 @@ impl Args {
         let samples = SampleSet::from_iter(found.into_iter().flatten());
         // A master could not even read a list that is far too long.
         job.spec.changed(&CorpusChange::Drop(samples.clone()), None)?;
-        let grid = self.put(CorpusChange::Drop(samples.clone()))?;
+        let grid = self.put(job, CorpusChange::Drop(samples.clone()))?;
         let last = grid.removals.iter().rfind(|it| it.samples.iter().any(|&id| samples.has(id)));
         let from_epoch = last.context("the master has lost the change; repeat it")?.from_epoch;
         let unconfirmed = |line| Unconfirmed(format!("the job has dropped the samples, but {line}"));
@@ -318,8 +319,9 @@ impl Args {
     }
 
     /// Returns once the ballot has passed.
-    fn put(&self, change: CorpusChange) -> Result<GridSpec> {
-        let status = self.run.ask(&ToMaster::ChangeCorpus(change.into()))?;
+    fn put(&self, job: &Job, change: CorpusChange) -> Result<GridSpec> {
+        let meant = MeantJob::new(job.status.job.clone(), &job.spec);
+        let status = self.run.ask(&ToMaster::ChangeCorpus((meant, change).into()))?;
         if let Some(place) = place_that_lacks_changes(&status).filter(|_| !self.accepts_disks_only(&status)) {
             bail!(Unconfirmed(format!(
                 "the master has written it beside {place}, but this machine does not see it there; give the masters a \

@@ -87,6 +87,17 @@ impl Council {
         }
     }
 
+    pub fn take_changes_in_etcd(&mut self, record: &JobRecord) -> Result<(), String> {
+        if self.objection_to_changes("etcd", &RecordLabel::of(record), record).is_some() {
+            return Err("this master's folder has added other samples to the job than its record in etcd has, and no job \
+                        can have both; to go on from etcd, give this machine an empty --dir, and to go on from the \
+                        folder, delete the job's keys in etcd"
+                .into());
+        }
+        self.take_changes_of(record);
+        Ok(())
+    }
+
     /// Whether a holder's record must be fetched before it is overwritten. A proposal that was passed over need not be.
     pub(super) fn may_have_unknown_changes(&self, theirs: &RecordLabel) -> bool {
         self.records.latest_label().is_some_and(|ours| {

@@ -223,7 +223,7 @@ impl MasterNode {
         &mut self,
         network: &mut Network,
         found: Saved,
-        recalled: Option<JobRecord>,
+        (recalled, passed_over): (Option<JobRecord>, Vec<JobRecord>),
         storage: impl Storage,
         lease: Option<&LeaderLease>,
     ) -> Exit {
@@ -255,6 +255,9 @@ impl MasterNode {
         if let Some(record) = recalled {
             master.recall(network.now(), record);
         }
+        if let Err(line) = passed_over.iter().try_for_each(|record| master.take_changes_in_etcd(record)) {
+            return Exit::Fatal(line);
+        }
         let mut running =
             Running::new(master, &mut self.indexer, &mut self.advice, keeper, looks, lease, needs_corpus_at);
         network.run(&mut running).unwrap_or_else(|error| Exit::Fatal(error.to_string()))
@@ -269,7 +272,7 @@ impl MasterNode {
     ) -> Result<()> {
         loop {
             let exit = match self.load_folder(&mut ledger, dir, address) {
-                Ok(found) => self.lead(&mut network, found, None, ledger.clone(), None),
+                Ok(found) => self.lead(&mut network, found, Default::default(), ledger.clone(), None),
                 Err(exit) => exit,
             };
             step_down(&mut network, exit)?;
@@ -307,8 +310,8 @@ impl MasterNode {
         loop {
             let won = network
                 .answer_callers_during(&mut standby, || candidate.win(&mut |saved| self.check(saved)))?;
-            let Leadership { lease, ledger, found, recalled } = won?;
-            let exit = self.lead(&mut network, found, recalled, ledger, Some(&lease));
+            let Leadership { lease, ledger, found, recalled, passed_over } = won?;
+            let exit = self.lead(&mut network, found, (recalled, passed_over), ledger, Some(&lease));
             drop(lease);
             step_down(&mut network, exit)?;
         }

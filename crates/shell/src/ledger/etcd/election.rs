@@ -58,6 +58,8 @@ pub struct Leadership {
     pub found: Saved,
     /// The folder's copy of the record, if etcd has lost that.
     pub recalled: Option<JobRecord>,
+    /// The records in etcd that the master does not start from: those of other runs, and one that its folder outranks.
+    pub passed_over: Vec<JobRecord>,
 }
 
 type Check<'a> = &'a mut dyn FnMut(&Saved) -> Result<(), Exit>;
@@ -142,7 +144,9 @@ impl Candidate {
         let (stored, found) = self.read()?;
         check(&found).map_err(Failure::Fatal)?;
         let ledger = EtcdLedger::new(self.etcd.clone(), lease.id, stored, self.copy.clone());
-        Ok(Some(Leadership { lease, ledger, recalled: self.lost_record(&found), found }))
+        let mut passed_over = self.etcd.records().map_err(Failure::EtcdUnavailable)?;
+        passed_over.retain(|it| found.holder.record() != Some(it));
+        Ok(Some(Leadership { lease, ledger, recalled: self.lost_record(&found), passed_over, found }))
     }
 
     fn lost_record(&self, found: &Saved) -> Option<JobRecord> {

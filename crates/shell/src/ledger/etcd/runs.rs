@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use reshuffle_master::Saved;
-use reshuffle_wire::control::RunId;
+use reshuffle_wire::{control::RunId, record::JobRecord};
 use serde_json::{Value, json};
 
 use super::{
@@ -52,6 +52,12 @@ impl Etcd {
     /// What was saved last under the job's name. Absent also if it cannot be used, which is for a master to report.
     pub fn record(&self) -> Result<Option<Saved>, String> {
         Ok(self.read_run(None)?.saved().ok().flatten())
+    }
+
+    /// The records of all runs under the job's name that can be used.
+    pub(super) fn records(&self) -> Result<Vec<JobRecord>, String> {
+        let runs = self.read_runs()?;
+        Ok(runs.iter().filter_map(|it| it.saved().ok()??.holder.record().cloned()).collect())
     }
 
     /// Deletes the records of all runs, unless a master leads. Returns whether it did.
