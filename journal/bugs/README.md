@@ -170,6 +170,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Additions, drops and manifests
 
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
+- [A trial cost a job its changes](changes/a-trial-cost-a-job-its-changes.md)
+- [A slow change went to the next job](changes/a-slow-change-went-to-the-next-job.md)
 - [An addition brought tokens of another width](changes/an-addition-of-wider-tokens.md)
 - [An addition overlooked shards that were rewritten at the same size](changes/an-addition-overlooked-rewritten-shards.md)
 - [An addition overlooked a rewritten Parquet file](changes/an-addition-overlooked-a-rewritten-table.md)

@@ -93,10 +93,12 @@ impl Master {
         }
     }
 
-    /// Whether the worker is a member, or was one before a change that was cut short.
+    /// Whether the worker is a member, is to be one by the launch, or was one before a change that was cut short.
     pub(crate) fn needs(&self, worker: &str) -> bool {
         let mut lists = self.council.latest().into_iter().flat_map(|record| record.open_lists());
-        self.director.roster().members.contains(worker) || lists.any(|list| list.contains_key(worker))
+        self.director.roster().members.contains(worker)
+            || self.council.is_launch_pending() && self.config.members.contains(worker)
+            || lists.any(|list| list.contains_key(worker))
     }
 
     pub(crate) fn note_turned_away(&mut self, now: Time, worker: String, line: &str) {

@@ -108,6 +108,12 @@ impl Council {
         })
     }
 
+    /// Whether a confirmed change would be lost if this record were overwritten.
+    pub(super) fn lacks_changes_of(&self, label: &RecordLabel, record: &JobRecord) -> bool {
+        let all = self.complete_settings().or(self.latest().map(|it| &it.payload.spec));
+        self.may_have_unknown_changes(label) && record.payload.spec.changes_beyond(all).is_some()
+    }
+
     /// Why a holder's record can neither be taken nor overwritten: it and the job have each added other samples.
     pub(super) fn objection_to_changes(
         &self,

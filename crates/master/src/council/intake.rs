@@ -392,8 +392,8 @@ impl Council {
         };
         remote.summary.record = Some(label.clone());
         let is_sealed = self.config.sealer.accepts(&record);
-        if is_sealed || worker.is_none() {
-            let holder = worker.as_ref().map_or("another master".into(), |name| format!("worker {name}"));
+        let holder = worker.as_ref().map_or("another master".into(), |name| format!("worker {name}"));
+        if is_sealed || worker.is_none() || self.believes_hearsay() {
             if let Some(line) = self.objection_to_changes(&holder, &label, &record) {
                 if worker.is_none() {
                     tracing::warn!("{line}");
@@ -401,6 +401,9 @@ impl Council {
                 return self.dismiss(link, Some(line), out);
             }
             self.take_changes_of(&record);
+        } else if let Some(name) = worker.as_ref().filter(|_| self.lacks_changes_of(&label, &record)) {
+            let line = self.objection_to_hearsay(now, name, &record);
+            return self.dismiss(link, line, out);
         }
         let is_compared = worker.is_some() && self.is_to_be_compared(&label);
         let shows_damage = is_compared && self.latest().is_some_and(|ours| differ(ours, &record));
@@ -420,8 +423,19 @@ impl Council {
 
     /// Disks from an earlier version, or from before the credentials were replaced, have no seal that holds. They are
     /// believed at the word of an operator or a launch, unless a sealed record is known.
+    fn believes_hearsay(&self) -> bool {
+        (self.intake.takes_hearsay || self.is_launch_pending())
+            && !self.latest().is_some_and(|latest| self.config.sealer.accepts(latest))
+    }
+
     fn objection_to_hearsay(&mut self, now: Time, name: &str, record: &JobRecord) -> Option<String> {
         if let Some(sealed) = self.latest().filter(|latest| self.config.sealer.accepts(latest)) {
+            if self.lacks_changes_of(&RecordLabel::of(record), record) {
+                return Some(format!(
+                    "the folder of worker {name} has changes of the corpus that the job lacks, and no seal of these \
+                     credentials; to keep those, launch with new credentials, and otherwise give the worker an empty --dir"
+                ));
+            }
             if sealed.run != record.run {
                 return Some(of_another_run(name, sealed));
             }
@@ -430,7 +444,7 @@ impl Council {
                  back from a backup, give all nodes the later ones, or new ones; otherwise give the worker an empty --dir"
             ));
         }
-        if self.intake.takes_hearsay || self.is_launch_pending() {
+        if self.believes_hearsay() {
             return None;
         }
         let line = format!(
