@@ -37,7 +37,7 @@ pub struct Look {
     /// The digest of the job's manifest or view.
     pub corpus: [u8; 32],
     /// The sources that the job has added, which may have the same bytes.
-    pub additions: Vec<Addition>,
+    pub additions: Vec<(String, Addition)>,
     /// Rises with each look.
     number: u64,
     /// By [`TakedownWatch::lease_clock`].
@@ -127,7 +127,7 @@ impl Master {
             leaves: self.home_to_leave().map(String::from),
             original: None,
             corpus,
-            additions: self.known_additions().into(),
+            additions: self.known_additions(),
             number: watch.looks_begun + 1,
             began: watch.lease_clock(now),
             questions: self.council.questions_so_far(),
@@ -181,8 +181,8 @@ impl Master {
     }
 
     /// The additions of the record, and any that it is about to take in.
-    fn known_additions(&self) -> &[Addition] {
-        self.council.complete_settings().or(self.spec()).map_or(&[], JobSpec::additions)
+    fn known_additions(&self) -> Vec<(String, Addition)> {
+        self.council.complete_settings().or(self.spec()).map(JobSpec::named_additions).unwrap_or_default()
     }
 
     /// The master may have learnt of a later record since the look began.

@@ -16,6 +16,7 @@ use reshuffle_plan::{
 use reshuffle_program::{
     corpus::{SelectionFlags, named_source},
     job_corpus::JobManifests,
+    kept_changes::KeptChanges,
     logging,
     pinning::ManifestPlace,
     reached::Reached,
@@ -24,6 +25,7 @@ use reshuffle_program::{
 use reshuffle_vetting::Verdicts;
 use reshuffle_wire::{
     control::{LaunchId, ToMaster},
+    record::MeantJob,
     status::{Presence, Status},
 };
 
@@ -208,7 +210,9 @@ impl Args {
         };
         let (sizes, digest) = (manifest.sizes().clone(), manifest.digest());
         let flags = corpus.to_args()?.into_iter().chain(verdicts.to_args()).collect();
-        let addition = Addition { digest, samples: sizes.samples(), flags, extends };
+        let slot = |place| KeptChanges::beside(&place).slot_for(&job.spec, name, digest);
+        let read_as = job.manifests.pinned().cloned().map_or(Ok(None), slot).context("nothing was added")?;
+        let addition = Addition { digest, samples: sizes.samples(), flags, extends, read_as };
         let what = if job.grid.added().any(|(source, it)| source.name == name && it.digest == digest) {
             format!(
                 "{name} has no file that is new to the job; its last {} samples were added earlier",
@@ -239,7 +243,7 @@ impl Args {
         }
         // For a sender that shares the job's folder, and not this user's cache.
         _ = job.manifests.keep_beside(&job.manifests.own_place(), Some(&manifest));
-        let grid = self.put(change)?;
+        let grid = self.put(job, change)?;
         let added = grid.added().find(|(source, it)| source.name == name && it.digest == digest);
         Ok((
             added
@@ -263,7 +267,7 @@ impl Args {
         let samples = SampleSet::from_iter(found.into_iter().flatten());
         // A master could not even read a list that is far too long.
         job.spec.changed(&CorpusChange::Drop(samples.clone()), None)?;
-        let grid = self.put(CorpusChange::Drop(samples.clone()))?;
+        let grid = self.put(job, CorpusChange::Drop(samples.clone()))?;
         let last = grid.removals.iter().rfind(|it| it.samples.iter().any(|&id| samples.has(id)));
         let from_epoch = last.context("the master has lost the change; repeat it")?.from_epoch;
         let unconfirmed = |line| Unconfirmed(format!("the job has dropped the samples, but {line}"));
@@ -318,8 +322,9 @@ impl Args {
     }
 
     /// Returns once the ballot has passed.
-    fn put(&self, change: CorpusChange) -> Result<GridSpec> {
-        let status = self.run.ask(&ToMaster::ChangeCorpus(change.into()))?;
+    fn put(&self, job: &Job, change: CorpusChange) -> Result<GridSpec> {
+        let meant = MeantJob::new(job.status.job.clone(), &job.spec);
+        let status = self.run.ask(&ToMaster::ChangeCorpus((meant, change).into()))?;
         if let Some(place) = place_that_lacks_changes(&status).filter(|_| !self.accepts_disks_only(&status)) {
             bail!(Unconfirmed(format!(
                 "the master has written it beside {place}, but this machine does not see it there; give the masters a \
