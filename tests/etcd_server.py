@@ -16,14 +16,17 @@ def _program(name):
 
 
 class Etcd:
-    def __init__(self, folder, *flags, scheme="http", peers=None):
-        """`peers` gives the peer URL of each member of a cluster, by the name of its folder."""
-        self.folder = folder
-        self.url = f"{scheme}://127.0.0.1:{free_port()}"
+    def __init__(self, folder, *flags, scheme="http", peers=None, host="127.0.0.1", prefix=()):
+        """`peers` gives the peer URL of each member of a cluster, by the name of its folder.
+
+        With a `prefix`, it runs in the network namespace that has the address `host`.
+        """
+        self.folder, self._prefix = folder, prefix
+        self.url = f"{scheme}://{host}:{free_port()}"
         peers = peers or {folder.name: f"http://127.0.0.1:{free_port()}"}
         peer, members = peers[folder.name], ",".join(f"{name}={url}" for name, url in peers.items())
         self._argv = [
-            *(_program("etcd"), "--data-dir", folder, "--log-level", "error"),
+            *(*prefix, _program("etcd"), "--data-dir", folder, "--log-level", "error"),
             *("--listen-client-urls", self.url, "--advertise-client-urls", self.url),
             *("--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer),
             *("--name", folder.name, "--initial-cluster", members, *flags),
@@ -74,5 +77,5 @@ class Etcd:
         return json.loads(self.ctl("get", "x", "--write-out", "json"))["header"]["revision"]
 
     def _ctl(self, *arguments):
-        argv = [_program("etcdctl"), "--endpoints", self.url, *map(str, arguments)]
+        argv = [*self._prefix, _program("etcdctl"), "--endpoints", self.url, *map(str, arguments)]
         return subprocess.run(argv, capture_output=True, text=True, timeout=PATIENCE_S)

@@ -42,6 +42,11 @@ def test_the_judge_sees_wrong_bytes_and_forgets_a_step_that_was_never_saved():
     assert list(judge.breaches(events, CHECKSUMS | {"a": 3})) == ["a had wrong bytes in epoch 0"]
 
 
+@pytest.mark.parametrize(("launches", "count"), [("aabbc", 0), ("aabab", 1), ("abcca", 1)])
+def test_the_judge_wants_one_launch_at_a_time(launches, count):
+    assert len(list(judge.overlaps([{"t": at, "launch": it} for at, it in enumerate(launches)]))) == count
+
+
 def test_the_padding_of_a_group_that_did_not_end_its_epoch_excuses_nothing():
     events = [*record((0, "ab"), (0, "b"), padding="b"), {"kind": "group", "group": "next", "ranks": 2}]
     events[-2]["group"] = "next"

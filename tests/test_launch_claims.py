@@ -180,3 +180,11 @@ def test_a_master_that_wakes_from_a_suspension_renews_no_permit(site, etcd, line
     wake()
     await_saves(tmp_path, "new", 60)
     assert_no_old_save_follows(tmp_path, "new")
+
+
+def test_a_machine_without_etcd_is_kept_out_of_a_launch_that_has_it(site, etcd):
+    start(site, "a", 0, etcd.url, ["true"])
+    unfenced = site.start(
+        "b", "--job", "j", "--launch-timeout", "5s", command=["true"], NNODES=2, NODE_RANK=1
+    )
+    assert_refused_by_all([unfenced], "--etcd ...")

@@ -70,6 +70,7 @@ def parse(arguments: list[str]) -> argparse.Namespace:
         default=0.5,
         help="how many epochs of training a pass over the link takes",
     )
+    add("--etcd", action="store_true", help="with an etcd; the ranks of two launches must then never overlap")
     add("--mix", action="store_true", help="a job of three sources, whose shares change twice")
     add("--in-the-fill", action="store_true", help="the first fault comes while all ranks wait for epoch 0")
     add("--stall-limit-s", type=float, default=10, help="from a new process group until the next epoch")
@@ -140,6 +141,8 @@ def report(fleet: Fleet, options: argparse.Namespace) -> Iterator[str]:
     print()
     yield from fleet.breaches
     yield from judge.breaches(fleet.events(), fleet.checksums, fleet.mixes)
+    if options.etcd:
+        yield from judge.overlaps(fleet.beats())
     for seconds, cause in judge.standstills(fleet.events(), fleet.faults):
         if seconds > options.stall_limit_s + options.pass_epochs * options.steps * options.step_s:
             yield f"a group that had trained stood for {seconds:.1f} s after {cause}"

@@ -13,6 +13,7 @@ FAULTS: dict[str, Fault] = {}
 # Only `--all-faults` draws these. Those in a rendezvous can end the launch, as under bare torchrun.
 FURTHER = {"split", "cut_the_head", "pause_the_head", "short_pause", "short_cut_beside_a_spare"}
 FURTHER |= {"pause_in_a_rendezvous", "displace_in_a_rendezvous", "cut_a_master"}
+FURTHER |= {"head_beside_a_spare", "relaunch_behind_a_cut"}
 
 
 def fault(strike: Fault) -> Fault:
@@ -232,3 +233,20 @@ def head(fleet: Fleet, _rng: Random, _: float | None) -> None:
     fleet.note_fault(f"head {fleet.head}")
     die(fleet, fleet.head)
     fleet.launch()
+
+
+@fault
+def head_beside_a_spare(fleet: Fleet, rng: Random, _: float | None) -> None:
+    fleet.machines[fleet.start()].await_line("spare")
+    head(fleet, rng, None)
+
+
+@fault
+def relaunch_behind_a_cut(fleet: Fleet, rng: Random, lasts_s: float | None) -> None:
+    """The machine that is cut off is not stopped. Only etcd keeps its ranks from running on."""
+    lasts_s = rng.randint(5, 60) if lasts_s is None else lasts_s
+    fleet.note_fault(f"relaunch_behind_a_cut:{lasts_s:g} {(host := victim(fleet, rng))}")
+    with unplugged(fleet, host):
+        fleet.launch(leaving=host)
+        time.sleep(lasts_s)
+    fleet.machines[host].process.stop(grace_s=45)

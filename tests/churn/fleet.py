@@ -8,11 +8,13 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cluster import TORCHRUN, GaveUp, Machine, Network, Site, write_corpus
+from etcd_server import Etcd
 
 from .judge import Event, Mixes
 from .trainer import BATCH
 
 SAMPLE_BYTES = 16_384
+BRIDGE = "10.9.0.254"
 # Longer than `--evict-after`, so that a wait for it shows as a stall.
 GIVE_UP_AFTER_S = 800
 # With `--mix`: each source's quarters of an epoch, from the given epoch on.
@@ -46,6 +48,7 @@ class Fleet:
         self.mixes = self._add_mixes(epoch_samples) if options.mix else None
         self.site = Site(folder)
         self.network = ManyHosts(self.site)
+        self.etcd = self._start_etcd() if options.etcd else None
         self.machines: dict[str, Machine] = {}
         self.head = ManyHosts.HOSTS[0]
         self.began_at = time.monotonic()
@@ -53,8 +56,18 @@ class Fleet:
         self.breaches: list[str] = []
         self._events: list[Event] = []
         (folder / "events.jsonl").touch()
+        (folder / "beats.jsonl").touch()
         self._record = (folder / "events.jsonl").open("rb")
         self._unfinished_line = b""
+
+    def _start_etcd(self) -> Etcd:
+        self.network.sh(
+            None,
+            f"ip link set lo up; ip link set br0 address 02:00:00:00:01:00; ip addr add {BRIDGE}/24 dev br0",
+        )
+        etcd = Etcd(self.folder / "etcd", host=BRIDGE, prefix=self.network.prefix(None))
+        self.flags += ["--etcd", etcd.url]
+        return etcd
 
     def _add_mixes(self, epoch_samples: int) -> Mixes:
         """The sources are folders of the corpus, under their own names, so that the keys stay the same."""
@@ -109,9 +122,12 @@ class Fleet:
         for _ in range(self.options.machines - len(self.live())):
             self.start()
 
-    def launch(self) -> None:
-        """Stops what is left of the last launch, and starts the next on those machines and on new ones."""
-        kept = self.live()
+    def launch(self, *, leaving: str | None = None) -> None:
+        """Stops what is left of the last launch, and starts the next on those machines and on new ones.
+
+        The host that it is `leaving` alone is not stopped, and gets no place.
+        """
+        kept = [host for host in self.live() if host != leaving]
         for host in kept:
             self.machines[host].process.terminate()
         for host in kept:
@@ -120,7 +136,8 @@ class Fleet:
         self.note_fault("launch")
         for host in kept or [self.head]:
             self.start(host)
-        self.fill()
+        for _ in range(self.options.machines - max(1, len(kept))):
+            self.start()
 
     def plug(self, host: str, *, is_in: bool) -> None:
         """A machine that is unplugged closes no connection."""
@@ -130,6 +147,9 @@ class Fleet:
         *lines, self._unfinished_line = (self._unfinished_line + self._record.read()).split(b"\n")
         self._events += map(json.loads, lines)
         return self._events
+
+    def beats(self) -> list[Event]:
+        return [json.loads(line) for line in (self.folder / "beats.jsonl").read_text().split("\n")[:-1]]
 
     def await_event(self, is_it: Callable[[Event], bool]) -> Event:
         """The first from now on."""
@@ -158,5 +178,7 @@ class Fleet:
     def close(self) -> None:
         for machine in self.site.machines:
             machine.cut_power()
+        if self.etcd:
+            self.etcd.kill()
         self.network.close()
         self._record.close()

@@ -78,6 +78,16 @@ def breaches_of_mixes(epochs: list[Counter[str]], checksums: dict[str, int], mix
                 yield f"up to epoch {epoch}, {source} gave {sum(counts)} samples for {due} places"
 
 
+def overlaps(beats: list[Event]) -> Iterator[str]:
+    """No rank of a launch runs once a later launch's has."""
+    spans: dict[str, tuple[float, float]] = {}
+    for beat in sorted(beats, key=lambda it: it["t"]):
+        spans[beat["launch"]] = spans.get(beat["launch"], (beat["t"],))[0], beat["t"]
+    for (_, ended_at), (began_at, _) in pairwise(spans.values()):
+        if ended_at > began_at:
+            yield f"a rank ran {ended_at - began_at:.1f} s after the next launch's had begun"
+
+
 def standstills(events: list[Event], faults: list[tuple[float, str]]) -> Iterator[tuple[float, str]]:
     """The time between each two steps of a group that no cut or pause explains, and the last fault.
 

@@ -1,6 +1,7 @@
 """One rank of an elastic job that saves after each step. Rank 0 adds what happens to `events.jsonl`."""
 
 import json
+import os
 import sys
 import threading
 import time
@@ -33,6 +34,16 @@ def note_waiting(has_a_batch: threading.Event) -> None:
         note("waiting")
 
 
+def beat() -> None:
+    """Shows when this rank could have written a checkpoint."""
+    while True:
+        with Path("beats.jsonl").open("a") as beats:
+            beats.write(
+                json.dumps({"t": time.monotonic(), "launch": os.environ["RESHUFFLE_LAUNCH_ID"]}) + "\n"
+            )
+        time.sleep(0.5)
+
+
 def from_all_ranks(own: list) -> list:
     parts = [[]] * dist.get_world_size()
     dist.all_gather_object(parts, own)
@@ -41,6 +52,7 @@ def from_all_ranks(own: list) -> list:
 
 def main() -> None:
     step_s, timeout_s, *global_batch = map(float, sys.argv[1:])
+    threading.Thread(target=beat, daemon=True).start()
     dist.init_process_group("gloo", timeout=timedelta(seconds=timeout_s))
     note("group", ranks=dist.get_world_size())
     has_a_batch = threading.Event()

@@ -244,6 +244,9 @@ impl Launch {
         let manifest = args.manifest.as_ref().map(|it| it.absolute().unwrap_or_else(|_| it.clone()));
         corpus.extend(manifest.map(|place| format!("--manifest={place}")));
         corpus.extend(args.corpus().view.map(|name| format!("--view={name}")));
+        // A machine without it would run its command unfenced. Each may reach etcd by other addresses.
+        let etcd = args.has_etcd().then(|| "--etcd ...".into()).into_iter();
+        let etcd = etcd.chain(args.etcd_job.as_ref().map(|name| format!("--etcd-job={name}"))).collect();
         // `--rate` caps what senders send, and not what they pull from the store.
         let is_automatic =
             args.senders == SenderCount::Auto && args.location().is_in_stores() && args.job.rate.is_none();
@@ -262,7 +265,7 @@ impl Launch {
                 0
             },
             members: self.members.clone(),
-            job: [name, corpus, self.args.corpus().selection.to_args(), job].concat(),
+            job: [name, corpus, self.args.corpus().selection.to_args(), job, etcd].concat(),
         }
     }
 

@@ -642,9 +642,10 @@ impl<'a> Session<'a> {
         if self.start.needs_the_head && !has_nodes {
             return silence < TELL_OF_SUCCESS_WITHIN;
         }
-        let patience = match has_nodes && !self.have_all_ended {
-            true => self.launch.longest_silence().max(ALL_ENDED_AFTER),
-            false => ALL_ENDED_AFTER,
+        let patience = match (self.have_all_ended, has_nodes) {
+            (true, _) => ALL_ENDED_AFTER,
+            (false, true) => self.launch.longest_silence().max(TELL_OF_SUCCESS_WITHIN),
+            (false, false) => TELL_OF_SUCCESS_WITHIN,
         };
         silence.min(self.attendee.now() - self.others_ran_at) < patience
     }

@@ -31,6 +31,8 @@ pub struct Host {
     pub starts_at: Option<Time>,
     /// The end of its last cut.
     pub healed_at: Time,
+    /// When it is switched off for good, if the scheduler has given it up.
+    pub retires_at: Option<Time>,
     pub has_succeeded: bool,
 }
 

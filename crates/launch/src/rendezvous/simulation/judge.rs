@@ -47,9 +47,12 @@ impl World {
                 self.judge_seat(at, start)?;
                 if start.is_late() { Ok(()) } else { self.judge_choice(at, start, before) }
             }
-            FromHead::Roll(roll) => {
-                self.judge_roll(run.start.as_ref().expect("it is in the launch").head, roll)
-            }
+            FromHead::Roll(roll) => match &run.start {
+                Some(start) => self.judge_roll(start.head, roll),
+                None => check(roll.end.is_some(), || {
+                    format!("machine {at} is in a launch, and was not told its part")
+                }),
+            },
             FromHead::Abort(line) if line == PLACE_WAS_TAKEN => {
                 let was_cut = host.healed_at.max(self.hosts[0].healed_at) > run.began_at;
                 self.judge.count("a machine hears that it was replaced");
@@ -103,6 +106,7 @@ impl World {
                 host.run.as_ref().map_or(host.starts_at, |it| it.start.is_none().then_some(it.began_at));
             let has_more = host.last.as_ref().is_some_and(|it| Some(it.id) > own && it.id < start.launch);
             has_more
+                && host.retires_at.is_none()
                 && is_undisturbed(host)
                 && comes_at.is_some_and(|it| it <= in_time)
                 && (self.is_elastic() || host.rank.is_none())
@@ -151,7 +155,7 @@ impl World {
         // A machine that stays for its master is not started again.
         let staying =
             self.hosts.iter().flat_map(|it| &it.run).filter(|it| it.command == Command::Failed).count();
-        let places = self.most.min(self.hosts.len() - staying);
+        let places = self.most.min(self.in_service().len() - staying);
         check(counts == [places; 3], || format!("{counts:?} commands, names and ranks fill {places} places"))
     }
 }

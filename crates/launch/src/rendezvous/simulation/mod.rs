@@ -28,6 +28,8 @@ const TICK: Duration = Duration::from_millis(100);
 const LAST_CALL: Duration = Duration::from_secs(30);
 const PATIENCE: Patience =
     Patience { after_success: Duration::from_secs(60), for_a_node: Duration::from_secs(60) };
+/// How long a machine that the scheduler has given up runs on, once its cut has healed.
+const LINGERS_FOR: Duration = Duration::from_secs(10);
 /// Long enough for a machine to give up, and for a launch to begin anew after that.
 const SETTLES_WITHIN: Duration = Duration::from_secs(200);
 
@@ -99,6 +101,10 @@ impl World {
         self.least < self.most
     }
 
+    fn in_service(&self) -> Vec<usize> {
+        (0..self.hosts.len()).filter(|&at| self.hosts[at].retires_at.is_none()).collect()
+    }
+
     fn start_run(&mut self, at: usize) {
         let count =
             if self.is_elastic() { format!("{}:{}", self.least, self.most) } else { self.most.to_string() };
@@ -124,16 +130,17 @@ impl World {
     fn end_run(&mut self, at: usize, says_so: bool, seconds: usize) {
         let Some(run) = self.hosts[at].run.take() else { return };
         self.network.hang_up(run.incarnation, says_so);
-        self.hosts[at].starts_at = self.has_scheduler.then(|| self.now + self.dice.up_to(seconds));
+        let is_wanted = self.has_scheduler && self.hosts[at].retires_at.is_none();
+        self.hosts[at].starts_at = is_wanted.then(|| self.now + self.dice.up_to(seconds));
         if at == 0 {
             self.head = None;
         }
     }
 
     fn inject_a_fault(&mut self) {
-        let (now, count) = (self.now, self.hosts.len());
-        let (at, other) = (self.dice.below(count), self.dice.below(count));
-        match self.dice.below(10) {
+        let (now, hosts) = (self.now, self.in_service());
+        let [at, other] = [(); 2].map(|()| hosts[self.dice.below(hosts.len())]);
+        match self.dice.below(13) {
             0..3 => self.hosts[at].healed_at = self.hosts[at].healed_at.max(now + self.dice.up_to(50)),
             3 | 4 => {
                 if let Some(run) = self.hosts[at].run.as_mut().filter(|it| it.command == Command::Running) {
@@ -156,9 +163,24 @@ impl World {
                     self.maybe_wipe(at);
                 }
             }
+            // One that is cut off is replaced. Perhaps another is lost too, and comes back under its rank.
+            9 | 10 if at != 0 && other != 0 => {
+                let healed_at = self.hosts[at].healed_at.max(now + self.dice.up_to(50));
+                let old = &mut self.hosts[at];
+                (old.healed_at, old.retires_at, old.starts_at) =
+                    (healed_at, Some(healed_at + LINGERS_FOR), None);
+                let mut rank = old.rank;
+                if other != at && self.dice.one_in(2) {
+                    self.end_run(other, true, 20);
+                    rank = std::mem::replace(&mut self.hosts[other].rank, rank);
+                }
+                self.hosts.push(Host { rank, starts_at: Some(now + self.dice.up_to(20)), ..Host::default() });
+            }
+            // The commands succeed, and the scheduler starts the job's next stage.
+            11 => self.endings.extend(self.head.as_ref().map(|it| (it.incarnation, Command::Succeeded))),
             // The scheduler starts the whole job again, but for the spares, which wait on.
             _ => {
-                for at in 0..count {
+                for at in hosts {
                     if at == 0 || self.hosts[at].run.as_ref().is_some_and(|it| it.start.is_some()) {
                         self.end_run(at, true, 4);
                     }
@@ -229,6 +251,7 @@ impl World {
                     self.hosts[at].has_succeeded = matches!(exit, Exit::Success);
                     self.end_run(at, true, 10);
                 }
+                None if self.hosts[at].retires_at.is_some_and(|it| it <= now) => self.end_run(at, true, 1),
                 None if self.hosts[at].starts_at.is_some_and(|it| it <= now) => self.start_run(at),
                 None => {}
             }
