@@ -1,5 +1,6 @@
 """With etcd, a command runs only while the job's one claim names its `run`."""
 
+import contextlib
 import signal
 import subprocess
 import time
@@ -7,9 +8,10 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from cluster import wait_until
+from cluster import is_running, wait_until
 from cluster.pids import Pid
 from launches import assert_refused_by_all, finish, train
+from open_bugs import bug_shows
 from test_launch_fence import Line, await_saves, saver
 
 pytestmark = pytest.mark.usefixtures("corpus")
@@ -103,32 +105,33 @@ def test_a_launch_waits_for_the_one_that_its_folders_remember_though_etcd_is_emp
     assert_no_old_save_follows(tmp_path, "new")
 
 
-@pytest.mark.parametrize("fate", ["replaced", "evicted"])
+@pytest.mark.parametrize("fate", ["replaced", "evicted", "silent"])
 def test_a_machine_that_wakes_after_the_launch_has_ended_without_it_saves_nothing(
     site, corpus, etcd, tmp_path, fate
 ):
-    flags = [
-        "--job",
-        "j",
-        "--etcd",
-        etcd.url,
-        "--masters",
-        2,
-        "--evict-after",
-        "5s" if fate == "evicted" else "10m",
-    ]
-    others = [site.start(host, *flags, NNODES=3, NODE_RANK=rank) for rank, host in enumerate("ab")]
-    lost = site.start("c", *flags, command=saver("old"), NNODES=3, NODE_RANK=2)
+    """One of two cannot be evicted, so it is only silent."""
+    *hosts, _ = "ac" if fate == "silent" else "abc"
+    flags = ["--job", "j", "--etcd", etcd.url, "--evict-after", "10m" if fate == "replaced" else "5s"]
+
+    def start_one(host, rank, **options):
+        return site.start(host, *flags, NNODES=len(hosts) + 1, NODE_RANK=rank, **options)
+
+    others = [start_one(host, rank) for rank, host in enumerate(hosts)]
+    lost = start_one("c", len(hosts), command=saver("old"))
     await_saves(tmp_path, "old", 1)
     wake, frozen_at = freeze(lost), time.monotonic()
     if fate == "replaced":
-        others.append(site.start("d", *flags, NNODES=3, NODE_RANK=2))
-    train(others, 0, corpus)
-    time.sleep(max(2, frozen_at + 13 - time.monotonic()))  # Its permit runs out.
-    stop(*others)
+        others.append(start_one("d", len(hosts)))
+    if fate == "silent":
+        finish(others)
+    else:
+        train(others, 0, corpus)
+    time.sleep(max(3, frozen_at + 13 - time.monotonic()))  # Its permit runs out.
+    for machine in others:
+        machine.cut_power()
     before = (tmp_path / "saves").read_text()
     wake()
-    assert_refused_by_all([lost], "another machine has taken this one's place")
+    assert lost.exit_code() == 2
     assert (tmp_path / "saves").read_text() == before
 
 
@@ -188,3 +191,49 @@ def test_a_machine_without_etcd_is_kept_out_of_a_launch_that_has_it(site, etcd):
         "b", "--job", "j", "--launch-timeout", "5s", command=["true"], NNODES=2, NODE_RANK=1
     )
     assert_refused_by_all([unfenced], "--etcd ...")
+
+
+def test_new_machines_wait_for_a_launch_that_etcd_has_just_forgotten(site, etcd, tmp_path):
+    old = start(site, "a", 0, etcd.url, saver("old"), machines=1)
+    await_saves(tmp_path, "old", 1)
+    for process in (old.nodes()["master"], old.process):
+        process.send_signal(signal.SIGSTOP)
+    etcd.wipe()
+    etcd.start()
+    site.new_port()
+    (new := start(site, "b", 0, etcd.url, saver("new"), machines=1)).await_line("ready")
+    with bug_shows():
+        assert "to stand still" in new.log.read_text()
+
+
+def test_an_earlier_launch_stays_paused_though_it_is_the_first_to_reach_an_empty_etcd(site, etcd, line, tmp_path):
+    old = start(site, "a", 0, line.address, saver("old"), machines=1)
+    await_saves(tmp_path, "old", 1)
+    line.is_cut = True
+    site.new_port()
+    new = start(site, "b", 0, etcd.url, saver("new"), "--replace", machines=1)
+    await_saves(tmp_path, "new", 1)
+    new.cut_power()
+    etcd.wipe()
+    etcd.start()
+    line.is_cut = False
+    wait_until(lambda: old.process.poll() or "goes on" in old.log.read_text(), "it ends or goes on")
+    with bug_shows():
+        assert "goes on" not in old.log.read_text()
+
+
+def test_what_a_killed_run_and_its_keeper_have_left_does_not_save_after_a_launch_elsewhere(site, etcd, tmp_path):
+    old = start(site, "a", 0, etcd.url, saver("old"), machines=1)
+    await_saves(tmp_path, "old", 1)
+    processes, keeper = old.processes(), old.nodes()["keep-command"]
+    try:
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            old.process.send_signal(number), keeper.send_signal(number)
+        start(site, "b", 0, etcd.url, saver("new"), "--replace", machines=1)
+        await_saves(tmp_path, "new", 1)
+        with bug_shows():
+            assert_no_old_save_follows(tmp_path, "new")
+    finally:
+        for pid in filter(is_running, processes):
+            with contextlib.suppress(ProcessLookupError):
+                pid.send_signal(signal.SIGKILL)

@@ -178,8 +178,7 @@ impl Launch {
         attendee
             .leave(outcome.as_ref().map_or_else(|error| stage_after(error, is_dispensable), |_| Stage::Left));
         if let Some(claimant) = claimant {
-            let goes_on = attendee.is_dismissed() && attendee.roll().end.is_none();
-            claimant.close(attendee.roll(), if goes_on { &[] } else { &left_out });
+            claimant.close(attendee.roll(), &left_out);
         }
         if let Some(record) = recorded.filter(|record| record.may_go_on && attendee.ends_everywhere()) {
             // This only spares the next launch a doubt.

@@ -101,7 +101,7 @@ impl Lookout {
                 if let Some((claimant, leader)) =
                     claimant.as_ref().zip(replies.iter().filter_map(Reply::report).find(|it| it.leads))
                 {
-                    claimant.keep_up(leader.claim.as_ref(), &now.roll);
+                    claimant.keep_up(leader, &now.roll);
                 }
                 let look = Look {
                     has_told_of_end,

@@ -182,12 +182,14 @@ impl<'a> Session<'a> {
         self.is_leaving || self.has_begun() && self.situation.is_rejoining
     }
 
-    /// The workers that the job has gone on or come to its end without. Their commands would save an older state.
+    /// The workers that the launch has succeeded without. Their commands would save an older state.
     pub fn left_out(&self) -> Vec<String> {
-        let Some(LaunchReport { outsiders, silent, .. }) = &self.leaders_word else { return Vec::new() };
-        let unheard =
-            silent.iter().chain(&self.attendee.roll().silent).filter(|_| self.has_seen_the_others_out);
-        outsiders.iter().chain(unheard).cloned().collect()
+        let leaders_word = self.leaders_word.as_ref().filter(|_| self.has_seen_the_others_out);
+        leaders_word
+            .into_iter()
+            .flat_map(|it| it.silent.iter().chain(&self.attendee.roll().silent))
+            .cloned()
+            .collect()
     }
 
     /// Waits until the command may start. Returns an exit code if a signal comes first.

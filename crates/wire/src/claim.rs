@@ -16,6 +16,8 @@ pub struct LaunchClaim {
     /// The size of the largest launch whose commands may still run. Its permits last longest.
     pub machines: u32,
     pub handovers: Handovers,
+    /// The workers that are no longer members, as the launch's leader last said.
+    pub outsiders: Vec<String>,
     /// Every command of this launch is known to have ended, and every permit of an earlier one to have run out.
     pub is_clean: bool,
 }

@@ -4,13 +4,13 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
 use reshuffle_shell::ledger::etcd::Etcd;
-use reshuffle_wire::{claim::LaunchClaim, control::LaunchId};
+use reshuffle_wire::{claim::LaunchClaim, control::LaunchId, status::LaunchReport};
 
 use super::{CLAIM_IS_LOST, rules};
 use crate::{
     Launch,
     keeper::Signals,
-    rendezvous::protocol::{End, NodeKind, Roll, Start},
+    rendezvous::protocol::{NodeKind, Roll, Start},
 };
 
 pub struct Claimant {
@@ -48,16 +48,16 @@ impl Claimant {
         Ok(None)
     }
 
-    /// For each look at which the launch's leader has answered, and has `relayed` this.
-    pub fn keep_up(&self, relayed: Option<&LaunchClaim>, roll: &Roll) {
-        let ours = self.by(roll);
-        if rules::kept_up(relayed, &ours).is_some() {
+    /// For each look at which the launch's `leader` has answered.
+    pub fn keep_up(&self, leader: &LaunchReport, roll: &Roll) {
+        let ours = LaunchClaim { outsiders: leader.outsiders.clone(), ..self.by(roll) };
+        if rules::kept_up(leader.claim.as_ref(), &ours).is_some() {
             _ = self.etcd.change_claim(&self.masters, |found| rules::kept_up(found, &ours));
         }
     }
 
     /// For this machine's exit. The machines of the workers that are `left_out` may come back when nobody is there to
-    /// tell them that the job has gone on. If etcd does not answer, the next launch waits.
+    /// tell them that the launch has ended. If etcd does not answer, the next launch waits.
     pub fn close(&self, roll: &Roll, left_out: &[String]) {
         let mut ours = self.by(roll);
         ours.handovers
@@ -68,11 +68,7 @@ impl Claimant {
     }
 
     fn by(&self, roll: &Roll) -> LaunchClaim {
-        LaunchClaim {
-            handovers: roll.handovers.clone(),
-            is_clean: roll.end == Some(End::Clean),
-            ..self.first.clone()
-        }
+        LaunchClaim { handovers: roll.handovers.clone(), is_clean: roll.is_clean, ..self.first.clone() }
     }
 
     fn change(

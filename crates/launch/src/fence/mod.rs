@@ -85,8 +85,9 @@ impl Fence {
         let (own_seat, from_etcd, (ask_etcd, questions)) =
             (seat.clone(), send.clone(), mpsc::sync_channel(1));
         // A refusal does not show that etcd is down: a firewall sends the same packets.
-        let by_etcd =
-            move || standing(etcd.at_any_member(Etcd::launch_claim).ok().flatten().as_ref(), &own_seat);
+        let by_etcd = move || {
+            standing(etcd.at_any_member(Etcd::launch_claim).ok().flatten().as_ref(), &own_seat, false)
+        };
         reshuffle_threads::spawn(move || {
             questions.iter().try_for_each(|()| from_etcd.send((uptime(), by_etcd())))
         });
@@ -95,10 +96,9 @@ impl Fence {
             let mut pause = FIRST_PAUSE;
             loop {
                 let (asked_at, replies) = (uptime(), record.probe_masters(&security, ANSWER_WITHIN));
-                let found = standing(
-                    replies.iter().filter_map(Reply::report).find_map(|it| it.claim.as_ref()),
-                    &seat,
-                );
+                let relay = replies.iter().filter_map(Reply::report).find(|it| it.claim.is_some());
+                let found =
+                    relay.map_or(Standing::Unnamed, |it| standing(it.claim.as_ref(), &seat, it.leads));
                 if found == Standing::Unnamed {
                     _ = ask_etcd.try_send(());
                 }

@@ -20,7 +20,7 @@ const RELAYED_WITHIN: u8 = 1;
 const OVERLAP: &str = "a command runs after a later launch's has begun";
 const STRAY: &str = "a command runs long after its launch has gone on without it";
 
-/// A mistake to plant. The first five were made by 0.5.0.
+/// A mistake to plant. The first six were made by 0.5.0.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
     WritesWithoutASwap,
@@ -28,6 +28,7 @@ enum Flaw {
     IgnoresFolders,
     RenewsUnlessThereIsALaterLaunch,
     LeavesNobodyOut,
+    RenewsOutsiders,
     IsCleanBeforeItsOwnWait,
     IsCleanAfterAReplacement,
     SuccessorBeginsUnnamed,
@@ -39,6 +40,7 @@ enum Flaw {
 struct Key {
     launch: u8,
     handovers: u8,
+    is_evicted: bool,
     is_clean: bool,
 }
 
@@ -96,13 +98,21 @@ impl Key {
     fn claim(self) -> LaunchClaim {
         let handovers =
             (self.handovers > 0).then(|| ("w1".into(), self.handovers.into())).into_iter().collect();
-        LaunchClaim { launch: id(self.launch), head: 0, machines: 2, handovers, is_clean: self.is_clean }
+        LaunchClaim {
+            launch: id(self.launch),
+            head: 0,
+            machines: 2,
+            handovers,
+            outsiders: Vec::from_iter(self.is_evicted.then(|| "w1".into())),
+            is_clean: self.is_clean,
+        }
     }
 
     fn of(claim: LaunchClaim) -> Self {
         Self {
             launch: claim.launch.0 as u8,
             handovers: claim.handovers.values().sum::<u32>() as u8,
+            is_evicted: !claim.outsiders.is_empty(),
             is_clean: claim.is_clean,
         }
     }
@@ -190,13 +200,21 @@ impl Model {
                 step("w1 is replaced by machine", other, &|it| Self::replace(it, at, other));
             }
             step("the claim is swapped by machine", at, &|it| self.swap(it, at));
-            step("the claim is kept up by machine", at, &|it| Self::keep_up(it, at));
+            step("the claim is kept up by machine", at, &|it| Self::keep_up(it, at, false));
+            step("an eviction is noted by machine", at, &|it| Self::keep_up(it, at, true));
             step("a launch is ended by machine", at, &|it| self.end(it, at));
-            step("etcd renews machine", at, &|it| self.renew(it, at, it.key));
-            step("a leader renews machine", at, &|it| self.renew(it, at, Some(it.relayed?.0)));
+            step("etcd renews machine", at, &|it| self.renew(it, at, it.key, false));
+            step("a leader renews machine", at, &|it| {
+                let launch = it.machines[at].run?.launch;
+                let is_led = it.runs().any(|it| it.launch == launch && it.is_head);
+                is_led.then(|| self.renew(it, at, it.key, true))?
+            });
+            step("an older claim is relayed to machine", at, &|it| {
+                self.renew(it, at, Some(it.relayed?.0), true)
+            });
             step("a command begins on machine", at, &|it| Self::begin(it, at));
             step("the head hears the end of machine", at, &|it| Self::finish(it, at));
-            step("power is lost on machine", at, &|it| it.machines[at].run.take().map(drop));
+            step("power is lost on machine", at, &|it| Self::lose_power(it, at));
         }
         steps
     }
@@ -261,7 +279,7 @@ impl Model {
         let launch = state.machines[machine].run.filter(|it| it.is_head)?.launch;
         Some((
             launch.into(),
-            Key { launch, handovers: state.launches[usize::from(launch)].handovers, is_clean: false },
+            Key { launch, handovers: state.launches[usize::from(launch)].handovers, ..Key::default() },
         ))
     }
 
@@ -285,10 +303,11 @@ impl Model {
         Some(())
     }
 
-    fn keep_up(state: &mut State, machine: usize) -> Option<()> {
+    fn keep_up(state: &mut State, machine: usize, is_evicted: bool) -> Option<()> {
         let (at, ours) = Self::headed_by(state, machine).filter(|(at, _)| state.launches[*at].has_claimed)?;
         (state.key.is_some() || state.launches[at + 1..].iter().all(|it| !it.has_claimed)).then_some(())?;
-        state.write(|found| rules::kept_up(found, &ours.claim())).then_some(())
+        (!is_evicted || state.launches[at].has_two_machines).then_some(())?;
+        state.write(|found| rules::kept_up(found, &Key { is_evicted, ..ours }.claim())).then_some(())
     }
 
     fn replace(state: &mut State, head: usize, newcomer: usize) -> Option<()> {
@@ -316,7 +335,7 @@ impl Model {
         Some(())
     }
 
-    fn renew(&self, state: &mut State, machine: usize, key: Option<Key>) -> Option<()> {
+    fn renew(&self, state: &mut State, machine: usize, key: Option<Key>, is_led: bool) -> Option<()> {
         let run = state.machines[machine].run.as_mut()?;
         let worker = if run.is_head { "w0" } else { "w1" }.into();
         let seat = Seat { launch: id(run.launch), head: 0, worker, handovers: run.handovers.into() };
@@ -325,7 +344,13 @@ impl Model {
             Some(Flaw::SuccessorBeginsUnnamed) if run.handovers > 0 && !run.has_command => {
                 key.is_some_and(|it| it.launch == run.launch)
             }
-            _ => rules::standing(key.map(Key::claim).as_ref(), &seat) == Standing::Named,
+            _ => {
+                rules::standing(
+                    key.map(Key::claim).as_ref(),
+                    &seat,
+                    is_led || self.has(Flaw::RenewsOutsiders),
+                ) == Standing::Named
+            }
         };
         is_granted.then(|| run.permit = TERM)
     }
@@ -337,6 +362,14 @@ impl Model {
         (run.has_command, launch.has_begun) = (true, true);
         let Run { launch, handovers, .. } = *run;
         state.mark_strays(launch, handovers);
+        Some(())
+    }
+
+    fn lose_power(state: &mut State, machine: usize) -> Option<()> {
+        let run = state.machines[machine].run.take()?;
+        if let Some(key) = state.key.filter(|it| run.is_head && it.launch == run.launch && it.is_evicted) {
+            state.mark_strays(run.launch, key.handovers + 1);
+        }
         Some(())
     }
 
@@ -393,6 +426,7 @@ fn each_planted_flaw_is_found() {
         (Flaw::IgnoresFolders, OVERLAP),
         (Flaw::RenewsUnlessThereIsALaterLaunch, STRAY),
         (Flaw::LeavesNobodyOut, STRAY),
+        (Flaw::RenewsOutsiders, STRAY),
         (Flaw::IsCleanBeforeItsOwnWait, OVERLAP),
         (Flaw::IsCleanAfterAReplacement, OVERLAP),
         (Flaw::SuccessorBeginsUnnamed, STRAY),

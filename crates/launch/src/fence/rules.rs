@@ -18,7 +18,7 @@ pub struct Seat {
 pub enum Standing {
     /// The claim names this `run`, whose command may run for a term.
     Named,
-    /// The claim does not name it yet, or etcd has lost that.
+    /// The claim does not name it just now, or etcd has lost that.
     Unnamed,
     /// Another launch has claimed the job.
     Superseded,
@@ -26,16 +26,20 @@ pub enum Standing {
     Displaced,
 }
 
-pub fn standing(claim: Option<&LaunchClaim>, seat: &Seat) -> Standing {
+/// `is_led` says that the claim comes from the launch's leader.
+pub fn standing(claim: Option<&LaunchClaim>, seat: &Seat, is_led: bool) -> Standing {
     let Some(claim) = claim.filter(|it| it.launch >= seat.launch) else { return Standing::Unnamed };
     if (claim.launch, claim.head) != (seat.launch, seat.head) {
         return Standing::Superseded;
     }
     match claim.handovers.get(&seat.worker).unwrap_or(&0).cmp(&seat.handovers) {
-        Ordering::Equal if !claim.is_clean => Standing::Named,
+        Ordering::Equal if claim.is_clean => Standing::Displaced,
+        // The job has gone on without it, and may be over. Only a leader could take it back.
+        Ordering::Equal if !is_led && claim.outsiders.contains(&seat.worker) => Standing::Unnamed,
+        Ordering::Equal => Standing::Named,
         // So a machine begins only once the one before it can renew no permit.
         Ordering::Less => Standing::Unnamed,
-        _ => Standing::Displaced,
+        Ordering::Greater => Standing::Displaced,
     }
 }
 
@@ -69,7 +73,11 @@ pub fn amended(found: Option<&LaunchClaim>, ours: &LaunchClaim) -> Option<Launch
     (new != *found).then_some(new)
 }
 
-/// For a launch that has a leader. It also puts its claim back into an etcd that was wiped, or restored from a snapshot.
+/// For a launch that has a leader, whose word on the outsiders is in `ours`. It also puts its claim back into an etcd that
+/// was wiped, or restored from a snapshot.
 pub fn kept_up(found: Option<&LaunchClaim>, ours: &LaunchClaim) -> Option<LaunchClaim> {
-    if found.is_none_or(|it| it.launch < ours.launch) { Some(ours.clone()) } else { amended(found, ours) }
+    let Some(found) = found.filter(|it| it.launch >= ours.launch) else { return Some(ours.clone()) };
+    let new = amended(Some(found), ours).unwrap_or_else(|| found.clone());
+    Some(LaunchClaim { outsiders: ours.outsiders.clone(), ..new })
+        .filter(|new| is_same_launch(found, ours) && new != found)
 }

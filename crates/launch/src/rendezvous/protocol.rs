@@ -497,15 +497,8 @@ pub struct Roll {
     #[serde(default)]
     pub losses: Losses,
     pub handovers: Handovers,
-    /// Present in the roll that comes before the head's last word.
-    pub end: Option<End>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum End {
-    /// As in [`LaunchClaim::is_clean`].
-    Clean,
-    Unclean,
+    /// As in [`LaunchClaim`]. It is set only in the roll that comes before the head's last word.
+    pub is_clean: bool,
 }
 
 /// The machines whose ranks a collective call would miss. Waiting ranks read this as JSON.

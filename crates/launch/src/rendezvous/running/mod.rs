@@ -20,7 +20,7 @@ use reshuffle_wire::{
 use super::{
     SILENT_AFTER,
     caller::{Answers, Caller},
-    protocol::{Arrival, End, FromHead, Joining, Losses, NodeKind, Outsiders, Roll, Settings, Stage, Start},
+    protocol::{Arrival, FromHead, Joining, Losses, NodeKind, Outsiders, Roll, Settings, Stage, Start},
 };
 
 /// A machine that lives dials again many times within this.
@@ -207,11 +207,7 @@ impl Running {
         // No command begins before the earlier launches' permits have run out.
         let has_waited = self.head().start.takes_over_from.is_none() || machines().any(|it| it.has_begun);
         let is_clean = has_waited && !self.has_stray_command && machines().all(|it| it.has_finished);
-        let roll = Roll {
-            end: Some(if is_clean { End::Clean } else { End::Unclean }),
-            losses: self.losses(now),
-            ..self.roll(now)
-        };
+        let roll = Roll { is_clean, losses: self.losses(now), ..self.roll(now) };
         let mut words = Vec::new();
         for (machine, link) in machines().filter_map(|it| Some((it, it.link?))) {
             words.extend(
@@ -373,7 +369,7 @@ impl Running {
             head_address: self.head_address,
             losses: Losses::default(),
             handovers: self.handovers.clone(),
-            end: None,
+            is_clean: false,
         }
     }
 

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::rendezvous::{
     ANOTHER_LAUNCH, PLACE_WAS_TAKEN,
-    protocol::{End, FromHead, NodeKind, Roll, Start},
+    protocol::{FromHead, NodeKind, Roll, Start},
 };
 
 /// Longer than any word takes to arrive.
@@ -47,12 +47,10 @@ impl World {
                 self.judge_seat(at, start)?;
                 if start.is_late() { Ok(()) } else { self.judge_choice(at, start, before) }
             }
-            FromHead::Roll(roll) => match &run.start {
-                Some(start) => self.judge_roll(start.head, roll),
-                None => check(roll.end.is_some(), || {
-                    format!("machine {at} is in a launch, and was not told its part")
-                }),
-            },
+            // A launch may end before a machine is told its part.
+            FromHead::Roll(roll) => {
+                run.start.as_ref().map(|it| it.head).map_or(Ok(()), |head| self.judge_roll(head, roll))
+            }
             FromHead::Abort(line) if line == PLACE_WAS_TAKEN => {
                 let was_cut = host.healed_at.max(self.hosts[0].healed_at) > run.began_at;
                 self.judge.count("a machine hears that it was replaced");
@@ -119,7 +117,7 @@ impl World {
     }
 
     fn judge_roll(&mut self, head: u64, roll: &Roll) -> Result<(), String> {
-        if roll.end == Some(End::Clean) {
+        if roll.is_clean {
             self.judge.clean.insert(head);
             self.judge.count("a launch ends cleanly");
         }
