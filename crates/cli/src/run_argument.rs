@@ -221,9 +221,9 @@ impl RunArgument {
         let beside =
             beside.flatten().map(|it| it.path()).filter(|it| it.extension() == Some("manifest".as_ref()));
         let path = own_manifests.into_iter().chain(beside).find(is_the_jobs);
+        // The master may have been given no corpus, or its manifest may have been set aside.
         let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
-        // A master that was given no corpus has only the record's word for where the manifest is.
-        let home = status.home.as_deref().filter(|_| given.is_none() && path.as_os_str().is_empty());
+        let home = status.home.as_deref().filter(|_| given.is_none() && !is_the_jobs(&path));
         if let Some(found) = home.and_then(|it| ManifestPlace::recorded_as(it)?.find_beside(spec.corpus)) {
             return Ok(found);
         }

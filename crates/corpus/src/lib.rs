@@ -65,7 +65,7 @@ pub use error::{Change, CorpusError};
 pub use in_store::{SamplesInFiles, StoreContents, Unmirrored};
 pub use index::{
     Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, check_files_privately,
-    globs_for_own_files, index, index_the_oldest, is_a_bare_folder, remake, set_aside_from, take_back,
+    globs_for_own_files, index, index_the_oldest, is_a_bare_folder, remake, set_aside_extension, take_back,
 };
 pub use inspect::{Cursor, Inspector, private_copy, private_manifest_path};
 pub use key::quoted;
@@ -83,8 +83,8 @@ pub use serving::{open, open_among, stage};
 pub use share_sizes::{ShareSize, ShareSizes};
 pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing};
 pub use source::{
-    ObjectLookout, Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request, store_bytes,
-    store_pace, store_requests,
+    Content, ObjectLookout, Patience, StorePace, StoreRequest, abandon_store_reads, awaited_request,
+    store_bytes, store_pace, store_requests,
 };
 pub use staging::{
     Erasure, RoomKeeper, StagingDisk, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,

@@ -56,6 +56,11 @@ impl ObjectUrl {
         Self { path: format!("{}.{extension}", self.path), ..self.clone() }
     }
 
+    pub(crate) fn without_extension(&self) -> Option<Self> {
+        let (path, _) = self.path.rsplit_once('.').filter(|it| !it.1.contains('/'))?;
+        Some(Self { path: path.into(), ..self.clone() })
+    }
+
     /// `scheme://bucket/`
     pub fn base(&self) -> String {
         format!("{}://{}/", self.store.scheme(), self.bucket)

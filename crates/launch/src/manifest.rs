@@ -127,7 +127,7 @@ impl Launch {
         }
         let manifest = if let Some(place) = &self.args.manifest {
             let has_readers = self.args.job.grid.key().is_some();
-            let manifest = place.open(&corpus, || self.own_manifest(&corpus, stored, round, &mut others))?;
+            let manifest = place.open_as(corpus.view.as_ref())?;
             self.args.job.check_view(&manifest)?;
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
             let kept = if has_readers { read()? } else { Default::default() };
@@ -263,7 +263,7 @@ impl Launch {
                 }
                 continue;
             }
-            let may_grow = (is_named || self.args.manifest.is_some()) && !self.args.new_job;
+            let may_grow = is_named && !self.args.new_job;
             let lines = Vec::from_iter(stored.jobs.iter().filter(|it| it.job == earlier.job));
             let strays = if may_grow && !self.has_moved(&lines) { Strays::Ignore } else { Strays::Refuse };
             let kept = self.manifest_of(corpus, earlier, stored)?;
@@ -337,7 +337,7 @@ impl Launch {
         let mut outcome = check(&kept);
         if let Err(CorpusError::BadManifest { .. }) = outcome
             && let Ok(Some(sound)) =
-                indexing::try_to_remake(&corpus.selecting_as(&kept), kept.path(), kept.digest())
+                indexing::try_to_remake(&corpus.selecting_as(&kept), kept.path(), kept.path(), kept.digest())
         {
             (outcome, kept) = (check(&sound), sound);
         }
@@ -402,7 +402,7 @@ impl Launch {
         let (here, has_moved) = (self.args.request().origin, self.has_moved(&resumed));
         let origins = Vec::from_iter(resumed.iter().filter_map(|it| it.origin.as_ref()));
         let must_be_there = is_new || has_moved;
-        let strays = if has_moved || self.args.new_job { Strays::Refuse } else { Strays::Ignore };
+        let strays = if has_moved { Strays::Refuse } else { Strays::Ignore };
         // A path that the job has had is no typo. No link can be followed to a folder that is missing.
         let is_the_jobs_path = origins.iter().any(|it| it.corpus == here.corpus || it.typed == here.typed);
         let check = |corpus: &CorpusSpec, manifest: &Manifest| {
@@ -445,8 +445,8 @@ impl Launch {
                 let may_be_unmounted = !must_be_there && matches!(change, Change::Removed);
                 let line = match given.view_name() {
                     None => format!(
-                        "{name} {change} after {place} was made; undo that, or give the --manifest of the corpus as it \
-                         is now"
+                        "{name} {change} after {place} was made; undo that, correct --corpus, or for a new job run \
+                         `reshuffle index` on the corpus with that --manifest"
                     ),
                     view => error.naming_the_view(view).to_string(),
                 };

@@ -5,12 +5,7 @@ use std::{env, net::SocketAddr, path::Path};
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest, Strays, is_a_bare_folder};
 use reshuffle_master::identity::{Samples, Verdict};
-use reshuffle_program::{
-    corpus::CorpusSpec,
-    kept_changes,
-    pinning::{self, ManifestPlace},
-    takedowns::Takedowns,
-};
+use reshuffle_program::{corpus::CorpusSpec, kept_changes, pinning, takedowns::Takedowns};
 use reshuffle_shell::{addresses, security::Security};
 use reshuffle_wire::{
     access::Role,
@@ -50,27 +45,11 @@ impl LaunchFlags {
         check_settings(&request, &[earlier.as_earlier_job(1)], None)?;
         let given = self.check_given_manifest(earlier)?;
         let is_new = earlier.pinned.as_ref().is_some_and(|it| *it != self.typed_manifest());
-        let Some(place) = self.manifest.as_ref().filter(|_| is_new && given.is_none()) else {
-            return self.has_a_sound_corpus(earlier, manifest, given);
-        };
-        let (ManifestPlace::Url(url), None) = (place, self.selection.view()) else { return Ok(false) };
-        // Other machines need no keys for it.
-        if !self.security.has(Role::Master)? || !self.is_on_the_head() && !manifest.exists() {
+        // Other machines need not have the manifest, nor keys for it.
+        if is_new && self.manifest.is_some() && given.is_none() {
             return Ok(false);
         }
-        if self.new_job || !request.is_for(earlier.evidence()) {
-            url.fetch_before_writing()?;
-            return self.has_a_sound_corpus(earlier, manifest, None);
-        }
-        // Only the write that the launch would make shows whether there is such a bucket.
-        let corpus = self.corpus();
-        let mut at_hand = Manifest::open(manifest).into_iter().chain(pinning::in_the_cache(&corpus));
-        let Some(own) = at_hand.find(|it| self.job.gives(earlier.job, it)) else { return Ok(false) };
-        if !self.has_a_sound_corpus(earlier, manifest, None)? {
-            return Ok(false);
-        }
-        let there = place.open(&corpus, || anyhow::Ok(own))?;
-        Ok(self.job.gives(earlier.job, &there))
+        self.has_a_sound_corpus(earlier, manifest, given)
     }
 
     fn has_a_sound_corpus(
@@ -127,9 +106,10 @@ impl LaunchFlags {
                 let may_be_away = self.job.gives(earlier.job, &given)
                     && earlier.origin.as_ref().is_some_and(|it| it.has_the_place_of(&self.request().origin));
                 if may_be_away {
-                    check_sources_in_reach(&corpus, &given, Strays::Refuse, true)
+                    check_sources_in_reach(&corpus, &given, Strays::Ignore, true)
                 } else {
-                    pinning::hold_to(&corpus, &given, Strays::Refuse)
+                    let has_moved = self.job.gives(earlier.job, &given);
+                    pinning::hold_to(&corpus, &given, if has_moved { Strays::Refuse } else { Strays::Ignore })
                 }
             }
             None => corpus.location.check_has_files(&corpus.selection),
@@ -143,7 +123,7 @@ impl LaunchFlags {
             ),
             Err(CorpusError::Changed { name, change, .. }) => bail!(
                 "--replace has not stopped the earlier launch, since {name} {change} after --manifest was made; undo \
-                 that, or give the --manifest of the corpus as it is now"
+                 that, or run `reshuffle index` on the corpus with that --manifest"
             ),
             outcome => outcome.map(|()| true).context("--replace has not stopped the earlier launch"),
         }
@@ -153,11 +133,7 @@ impl LaunchFlags {
     fn check_given_manifest(&self, earlier: &LastLaunch) -> Result<Option<Manifest>> {
         let given = match &self.manifest {
             // Other machines need not have it.
-            Some(place)
-                if (matches!(place, ManifestPlace::Path(_)) || self.selection.view().is_some())
-                    && self.is_on_the_head()
-                    && self.security.has(Role::Master)? =>
-            {
+            Some(place) if self.is_on_the_head() && self.security.has(Role::Master)? => {
                 Some(place.open_as(self.selection.view())?)
             }
             place => place.as_ref().and_then(|it| it.open_as(self.selection.view()).ok()),

@@ -1,6 +1,6 @@
 //! What the head needs in order to choose automatic senders: each machine's room, and the sizes of the shares.
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use reshuffle_corpus::{Manifest, ShareSizes, room_for_copies};
 use reshuffle_program::{flags::Transport, indexing::with_progress};
 use serde::{Deserialize, Serialize};
@@ -69,7 +69,7 @@ impl Launch {
     fn manifest_at_hand(&self) -> Option<Manifest> {
         let corpus = self.args.corpus();
         if let Some(place) = &self.args.manifest {
-            return place.open(&corpus, || Err(anyhow!("it is yet to be made"))).ok();
+            return place.open_as(corpus.view.as_ref()).ok();
         }
         let kept = self.launch_to_rule_out().map(|_| self.folder.last_manifest());
         let mut paths = kept.into_iter().chain([corpus.default_manifest_path()]);

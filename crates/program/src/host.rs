@@ -163,11 +163,15 @@ pub fn program() -> io::Result<PathBuf> {
 }
 
 /// Runs this node anew. It keeps the process id, so whoever supervises it sees no change. Returns only on failure.
-pub fn restart() -> io::Error {
+pub fn restart(variables: &[(&str, &Path)]) -> io::Error {
     // An install may have replaced the program's file. The other name would show in `ps`, so it comes second.
     let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
     let mut args = env::args_os();
-    Command::new(program).arg0(args.next().unwrap_or_default()).args(args).exec()
+    Command::new(program)
+        .arg0(args.next().unwrap_or_default())
+        .args(args)
+        .envs(variables.iter().copied())
+        .exec()
 }
 
 /// Ends the process without running the libraries' destructors. Other threads may still be at work, and one that begins

@@ -14,7 +14,7 @@ use reshuffle_vetting::vetter;
 
 use crate::{
     corpus::CorpusSpec,
-    kept_changes::KeptChanges,
+    pinning::ManifestPlace,
     progress::{IndexingMeter, describe_indexing},
 };
 
@@ -87,14 +87,8 @@ pub fn was_left_by_an_old_node(manifest: &Manifest) -> bool {
     note.is_ok_and(|digest| digest == manifest.digest())
 }
 
-/// The user has now asked for the manifest at this path, so a job may be pinned to it, whoever made it.
-pub fn note_as_chosen(path: &Path) {
-    _ = std::fs::remove_file(path.with_added_extension("as-found"));
-}
-
-/// Fails if the job's manifest may not take the place of the user's `--manifest`, to which another job may be pinned.
-/// It may only return to where it was, and only until another job has changes there.
-pub fn check_may_take_the_place_of(given: &Path, digest: [u8; 32]) -> anyhow::Result<()> {
+/// Fails if the user's `--manifest`, of which this machine has the file `given`, is not the job's and never was.
+pub fn check_is_of_the_job(place: &ManifestPlace, given: &Path, digest: [u8; 32]) -> anyhow::Result<()> {
     let other = Manifest::open(given).ok().filter(|it| it.digest() != digest && !was_left_by_an_old_node(it));
     let Some(other) = other else { return Ok(()) };
     anyhow::ensure!(
@@ -102,12 +96,11 @@ pub fn check_may_take_the_place_of(given: &Path, digest: [u8; 32]) -> anyhow::Re
         "the view {} belongs to another job; give this job's --view, or none if it has none",
         given.display()
     );
-    let own = match other.predecessor(digest) {
-        Some(_) if !KeptChanges::depend_on(&other)? => return Ok(()),
-        Some(aside) => format!(", which is now {}", aside.display()),
-        None => ", with its --view if it has one, or none".into(),
-    };
-    anyhow::bail!("--manifest {} belongs to another job; give this job's{own}", given.display())
+    anyhow::ensure!(
+        place.open_set_aside(digest)?.is_some(),
+        "--manifest {place} belongs to another job; give this job's, with its --view if it has one, or none"
+    );
+    Ok(())
 }
 
 /// The manifest with the job's digest, in place of the one at `path`. `None` if the corpus does not give it.
@@ -126,9 +119,11 @@ pub fn remake_if(
         .ok()?
 }
 
-/// As [`remake_from_the_corpus`], but first takes one that was set aside, and says why it fails.
+/// As [`remake_from_the_corpus`], but first takes one that was set aside, and says why it fails. `path` is one of
+/// reshuffle's own, and `in_use` is that of the manifest which has proved wrong or damaged.
 pub fn try_to_remake(
     corpus: &CorpusSpec,
+    in_use: &Path,
     path: &Path,
     digest: [u8; 32],
 ) -> Result<Option<Manifest>, CorpusError> {
@@ -138,7 +133,7 @@ pub fn try_to_remake(
     let remade = index_if(corpus, path, |it| it.digest() == digest);
     // A manifest that is damaged further on still says how many samples the corpus had before it grew.
     let damaged =
-        Manifest::open(path).ok().filter(|it| it.digest() == digest && !matches!(remade, Ok(Some(_))));
+        Manifest::open(in_use).ok().filter(|it| it.digest() == digest && !matches!(remade, Ok(Some(_))));
     match damaged.map(|it| index_the_oldest(corpus, it.sizes().all_samples(), &|it| it.digest() == digest)) {
         Some(Ok(Some(oldest))) => reshuffle_corpus::take_back(path, digest, &[oldest.path().into()]),
         _ => remade,

@@ -193,13 +193,6 @@ impl KeptChanges {
         }
     }
 
-    /// Whether a job that began with this manifest keeps changes beside it.
-    pub fn depend_on(manifest: &Manifest) -> Result<bool, CorpusError> {
-        let mut kept = Self::beside(&ManifestPlace::Path(manifest.path().into()));
-        kept.catch_up()?;
-        Ok(kept.entries().any(|(_, it)| it.settings.corpus == manifest.digest()))
-    }
-
     fn catch_up(&mut self) -> Result<(), CorpusError> {
         self.places.iter_mut().try_for_each(ChangeFiles::catch_up)
     }

@@ -17,6 +17,7 @@ pub mod other_jobs;
 pub mod pinning;
 pub mod ports;
 pub mod progress;
+pub mod publishing;
 pub mod reached;
 pub mod readers;
 pub mod security;

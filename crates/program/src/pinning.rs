@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{
-    CorpusError, Location, Manifest, ObjectLookout, SharedManifest, Strays, set_aside_from,
+    Content, CorpusError, Location, Manifest, ObjectLookout, SharedManifest, Strays, set_aside_extension,
 };
 use reshuffle_folder::{create_anew, create_parents, open_input};
 use reshuffle_vetting::vetter;
@@ -46,36 +46,17 @@ impl ManifestPlace {
         }
     }
 
-    /// A URL that has no manifest yet gets the one from `make`. A path must have one, and so must a view.
-    pub fn open<E: From<CorpusError>>(
-        &self,
-        corpus: &CorpusSpec,
-        make: impl FnOnce() -> Result<Manifest, E>,
-    ) -> Result<Manifest, E> {
-        if let Some(name) = &corpus.view {
-            return Ok(self.open_view(name)?);
-        }
+    /// Fails unless the store says whether anything is there.
+    pub fn exists(&self) -> Result<bool, CorpusError> {
         match self {
-            Self::Path(path) => Ok(self.check_kind(None, open_named(path)?)?),
-            Self::Url(shared) => match with_progress(|_| shared.fetch_before_writing())? {
-                Some(manifest) => Ok(self.check_kind(None, manifest)?),
-                None => {
-                    shared.refuse_inside(&corpus.location)?;
-                    let made = make()?;
-                    shared.leave_a_witness();
-                    Ok(shared.publish(&made)?)
-                }
-            },
+            Self::Path(path) => path.try_exists().map_err(|cause| CorpusError::reading(path, cause)),
+            Self::Url(shared) => shared.exists(),
         }
     }
 
     /// Whether it is shown that nothing is there. A store that does not answer, or denies it, shows nothing.
     pub fn is_shown_absent(&self) -> bool {
-        let exists = match self {
-            Self::Path(path) => path.try_exists().ok(),
-            Self::Url(shared) => shared.exists().ok(),
-        };
-        exists == Some(false)
+        matches!(self.exists(), Ok(false))
     }
 
     pub fn rule_out_absence(&self) -> Result<()> {
@@ -105,13 +86,40 @@ impl ManifestPlace {
         }
     }
 
-    pub fn open_existing(&self) -> Result<Manifest> {
-        match self {
-            Self::Path(path) => Ok(open_named(path)?),
-            Self::Url(shared) => {
-                shared.fetch()?.with_context(|| format!("manifest {self} does not exist; check the URL"))
-            }
-        }
+    pub fn open_existing(&self) -> Result<Manifest, CorpusError> {
+        let found = match self {
+            Self::Url(shared) => with_progress(|_| shared.fetch_before_writing())?,
+            path => path.find()?,
+        };
+        // One that is made anew in a mount point, or at a mistyped place, has no changes and no takedowns.
+        found.ok_or_else(|| {
+            let remedy = match self {
+                Self::Path(_) => {
+                    "mount its share, or give the right --manifest. Only if the corpus has never had one, make it with \
+                     `reshuffle index CORPUS --manifest PATH`"
+                }
+                Self::Url(_) => {
+                    "check the URL, and that these keys may read it. Only if the corpus has never had one, make it with \
+                     `reshuffle index CORPUS --manifest URL`"
+                }
+            };
+            CorpusError::unusable(format!("manifest {self}"), "does not exist", remedy)
+        })
+    }
+
+    /// Where `reshuffle index` keeps the manifest with this digest, once it has put another here.
+    pub fn set_aside_as(&self, digest: [u8; 32]) -> Result<Self, CorpusError> {
+        Ok(self.home()?.beside(&set_aside_extension(digest)))
+    }
+
+    /// The manifest with this digest, if it has been set aside from here.
+    pub fn open_set_aside(&self, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
+        Ok(self.set_aside_as(digest)?.find()?.filter(|it| it.digest() == digest))
+    }
+
+    /// Where any links lead, and where a manifest that was set aside lay. The files of its jobs are beside that.
+    pub fn home(&self) -> Result<Self, CorpusError> {
+        Ok(self.through_links().pop().expect("a manifest has a place"))
     }
 }
 
@@ -226,7 +234,7 @@ impl ManifestPlace {
     pub fn replace(&self, content: &[u8]) -> Result<()> {
         match self {
             Self::Path(_) => self.write(|file| file.write_all(content), true),
-            Self::Url(shared) => Ok(shared.replace(content)?),
+            Self::Url(shared) => Ok(shared.replace(Content::Bytes(content))?),
         }
     }
 
@@ -249,7 +257,7 @@ impl ManifestPlace {
             fill(&mut file)?;
             let path = match self {
                 Self::Path(path) => path,
-                Self::Url(shared) => return Ok(shared.upload(&draft)?),
+                Self::Url(shared) => return Ok(shared.create(Content::File(&fs::File::open(&draft)?))?),
             };
             file.sync_all()?;
             // Some file systems have no links.
@@ -295,17 +303,12 @@ impl Lookout {
     }
 }
 
-/// A manifest that is made anew in a mount point has none of the job's changes, so the error does not just advise that.
-fn open_named(path: &Path) -> Result<Manifest, CorpusError> {
-    if matches!(path.try_exists(), Ok(false)) {
-        return Err(CorpusError::unusable(
-            format!("manifest {}", path.display()),
-            "does not exist",
-            "mount its share, or give the right --manifest. Only for a new job, or one that has never added or \
-             dropped samples, run `reshuffle index` on the corpus",
-        ));
-    }
-    Manifest::open(path)
+fn set_aside_from(path: &Path) -> Option<PathBuf> {
+    let extension =
+        path.extension()?.to_str().filter(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())?;
+    Some(path.with_extension("")).filter(|former| {
+        former.is_file() || Manifest::open(path).is_ok_and(|it| set_aside_extension(it.digest()) == extension)
+    })
 }
 
 fn read_start(path: &Path) -> io::Result<Vec<u8>> {

@@ -5,7 +5,6 @@
 
 use std::{fmt, iter, str::FromStr};
 
-use anyhow::Result;
 use reshuffle_corpus::{CorpusError, Manifest, Selection};
 use reshuffle_plan::Membership;
 
@@ -46,10 +45,10 @@ impl ManifestPlace {
     }
 
     /// This manifest or its view, which must exist.
-    pub fn open_as(&self, view: Option<&ViewName>) -> Result<Manifest> {
+    pub fn open_as(&self, view: Option<&ViewName>) -> Result<Manifest, CorpusError> {
         match view {
-            Some(name) => Ok(self.open_view(name)?),
-            None => Ok(self.check_kind(None, self.open_existing()?)?),
+            Some(name) => self.open_view(name),
+            None => self.check_kind(None, self.open_existing()?),
         }
     }
 
@@ -81,7 +80,7 @@ impl ManifestPlace {
     /// The manifest with this digest: this one, one that it has replaced, or a view that a listing shows.
     pub fn find_beside(&self, digest: [u8; 32]) -> Option<Manifest> {
         let whole = self.open_privately().ok();
-        let replaced = whole.as_ref().and_then(|it| it.predecessor(digest)).map(Self::Path);
+        let replaced = self.set_aside_as(digest);
         let names = iter::once_with(|| self.endings_beside(STEM).ok().flatten().unwrap_or_default());
         let others =
             replaced.into_iter().chain(names.flatten().map(|it| self.beside(&format!("{STEM}{it}"))));

@@ -121,9 +121,7 @@ impl RunFolder {
         let (place, manifest) = match given {
             None => return self.own_manifest(spec, is_named, allow_for_changes),
             Some(GivenManifest::ToRead(place)) => (place, place.inspect(spec)?),
-            Some(GivenManifest::Pinned(place)) => {
-                (place, place.open(spec, || self.own_manifest(spec, true, allow_for_changes))?)
-            }
+            Some(GivenManifest::Pinned(place)) => (place, place.open_as(spec.view.as_ref())?),
         };
         let recorded = self.recorded_corpus();
         if let Some(kept) = Manifest::open(&self.manifest()).ok().filter(|it| Some(it.digest()) == recorded)

@@ -1,12 +1,13 @@
 use std::io::{Write, stdout};
 
-use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::{IndexOptions, Location, Manifest, Strays, default_staging_root};
+use anyhow::{Context, Result};
+use reshuffle_corpus::{IndexOptions, Location, default_staging_root};
 use reshuffle_plan::grid::SampleSet;
 use reshuffle_program::{
-    corpus::{CorpusSpec, SelectionFlags, describe_validation},
+    corpus::{SelectionFlags, describe_validation},
     flags, indexing, logging,
-    pinning::{self, ManifestPlace},
+    pinning::ManifestPlace,
+    publishing,
     takedowns::Takedowns,
     units::show_bytes,
 };
@@ -21,8 +22,8 @@ pub struct Args {
     /// A folder or one file of many samples, as a path or under s3://, gs://, az:// or http(s)://
     #[arg(value_parser = flags::location(), required_unless_present = "source")]
     corpus: Option<Location>,
-    /// Where to put the manifest: a path, or a URL, which is written only once [default: in the user's cache, where
-    /// jobs look for it]
+    /// Where to put the manifest: a path or a URL. One of other samples that is there is kept, with a suffix [default:
+    /// in the user's cache, where jobs look for it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
     /// Make only the manifest, where no sender will run on this machine
@@ -46,32 +47,9 @@ pub fn run(args: Args) -> Result<()> {
     let view = corpus.view.as_ref().map(|name| args.lists.open().map(|lists| (name, lists))).transpose()?;
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
-    // Indexing says what is wrong with a place, and needs nothing of its takedowns.
-    let takedowns = Takedowns::read(&place).ok().filter(|it| !it.is_empty());
-    let kept = takedowns.as_ref().map_or(Ok(None), |it| still_whole(&place, &corpus, it))?;
-    let manifest = match (&place, kept) {
-        (_, Some(kept)) => kept,
-        (ManifestPlace::Path(path), None) => {
-            if let Ok(found) = Manifest::open(path) {
-                place.check_kind(None, found)?;
-            }
-            let made = indexing::index_again(&corpus.location, path, &options)?;
-            indexing::note_as_chosen(path);
-            made
-        }
-        (ManifestPlace::Url(shared), None) => {
-            shared.refuse_inside(&corpus.location)?;
-            let found = shared.fetch_before_writing()?.map(|it| place.check_kind(None, it)).transpose()?;
-            let made = indexing::index_again(&corpus.location, &corpus.default_manifest_path(), &options)?;
-            ensure!(
-                found.map_or_else(|| shared.publish(&made), Ok)?.digest() == made.digest(),
-                "{place} has the manifest of other samples, and a job may be pinned to it; give another URL, or delete that one"
-            );
-            shared.leave_a_witness();
-            made
-        }
-    };
-    if let Some(takedowns) = takedowns {
+    let manifest = publishing::index_at(&place, &corpus, &options)?;
+    // A manifest is of use without its takedowns being read here, and a launch says what is wrong with them.
+    if let Some(takedowns) = Takedowns::read(&place).ok().filter(|it| !it.is_empty()) {
         if let Err(error) = takedowns.carry_over_to(&manifest) {
             logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
         }
@@ -95,19 +73,4 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(stdout(), "the staged samples are in {}", corpus.staging_path().display())?;
     }
     view.map_or(Ok(()), |(name, lists)| index_view::make(&manifest, &place, name, lists))
-}
-
-/// The manifest that is there, if the corpus lacks at most the files that hold only taken-down samples. Indexing
-/// would make another of the remaining files, which no job or view of this one could use.
-fn still_whole(
-    place: &ManifestPlace,
-    corpus: &CorpusSpec,
-    takedowns: &Takedowns,
-) -> Result<Option<Manifest>> {
-    let found = place.find().ok().flatten().filter(|it| !it.is_view() && it.selection() == corpus.selection);
-    let Some(found) = found.filter(|it| takedowns.apply_to(it).is_ok()) else { return Ok(None) };
-    match pinning::hold_to(corpus, &found, Strays::Refuse) {
-        Err(error) if error.is_transient() => Err(error.into()),
-        outcome => Ok(outcome.is_ok().then_some(found)),
-    }
 }

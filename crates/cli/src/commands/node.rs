@@ -32,10 +32,9 @@ pub fn begin_following(
     Ok((identity, network, flags.masters))
 }
 
-/// Where a node makes the job's manifest again. If `path` `is_the_users` and has no file, that is the cache, since a
-/// manifest in a mount point or at a mistyped path would pass for the job's place.
+/// Where a node makes the job's manifest again. Only `reshuffle index` writes at a path that `is_the_users`.
 pub fn path_to_remake_at(corpus: &CorpusSpec, path: &Path, is_the_users: bool) -> PathBuf {
-    if is_the_users && !path.exists() { corpus.default_manifest_path() } else { path.into() }
+    if is_the_users { corpus.default_manifest_path() } else { path.into() }
 }
 
 /// The error for a master or worker that nothing ties to its job: it has no `--job`, and `dir` has no job's record.

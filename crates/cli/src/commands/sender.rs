@@ -8,7 +8,10 @@ use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::{access::Role, status::StoreTraffic};
 
 use super::{
-    changing_corpus::ChangingCorpus, missed_changes::MissedChanges, node, sender_corpus::ManifestSearch,
+    changing_corpus::ChangingCorpus,
+    missed_changes::MissedChanges,
+    node,
+    sender_corpus::{FOUND_AT, ManifestSearch},
 };
 
 pub fn run(args: SenderSettings) -> Result<()> {
@@ -112,9 +115,10 @@ pub fn run(args: SenderSettings) -> Result<()> {
 /// Waits for the manifest with this digest, in place of one that is damaged or not the job's. Returns only on failure.
 fn start_again_with(digest: [u8; 32], search: &ManifestSearch, cause: &Error) -> Error {
     tracing::warn!("looking for the job's manifest, since {cause}");
-    if let Err(error) = search.make(Some(digest)) {
-        return error;
-    }
+    let found = match search.make(Some(digest)) {
+        Ok(found) => found,
+        Err(error) => return error,
+    };
     tracing::warn!("made the job's manifest anew, and will start again");
-    anyhow!("cannot start again: {}; restart this sender", host::restart())
+    anyhow!("cannot start again: {}; restart this sender", host::restart(&[(FOUND_AT, found.path())]))
 }

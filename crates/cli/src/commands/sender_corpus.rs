@@ -2,7 +2,7 @@
 //! file may come back. So it waits for whatever is wrong with the corpus, and tells the masters why.
 
 use std::{
-    fs,
+    env, fs,
     path::PathBuf,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
@@ -30,6 +30,9 @@ const MASTERS_ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const CALL_EVERY: Duration = Duration::from_secs(1);
 const TELL_OF_STAGING_EVERY: Duration = Duration::from_secs(2);
 
+/// By this variable a sender that starts itself again says where it has found the job's manifest.
+pub const FOUND_AT: &str = "_RESHUFFLE_MANIFEST_FOUND_AT";
+
 type Digest = [u8; 32];
 
 pub struct ManifestSearch {
@@ -52,7 +55,7 @@ impl ManifestSearch {
     pub fn first(&self) -> Result<Manifest> {
         let earlier = if self.is_named { Vec::new() } else { self.corpus.earlier_manifest_paths() };
         // Every sample is hashed as it is read, so a manifest that exists needs no listing now.
-        let path = self.own_path();
+        let path = self.path_in_use();
         let own = match Manifest::open(&path) {
             Err(CorpusError::BadManifest { .. }) => None,
             Err(CorpusError::BadView { .. }) if self.is_supervised => None,
@@ -68,12 +71,12 @@ impl ManifestSearch {
     /// Makes the manifest that the masters want or, while none says, the one that is `wanted`. Fails only over flags.
     pub fn make(&self, mut wanted: Option<Digest>) -> Result<Manifest> {
         self.corpus.location.refuse_path_inside("manifest", &self.path)?;
-        let rejected = Manifest::open(&self.own_path()).ok().map(|manifest| manifest.digest());
+        let rejected = Manifest::open(&self.path_in_use()).ok().map(|manifest| manifest.digest());
         let mut logged = String::new();
         loop {
             let began = Instant::now();
-            if let Some(digest) = wanted.filter(|_| self.is_named && !self.is_supervised) {
-                indexing::check_may_take_the_place_of(&self.path, digest)?;
+            if let Some((place, digest)) = self.pinned.as_ref().zip(wanted).filter(|_| !self.is_supervised) {
+                indexing::check_is_of_the_job(place, &self.path, digest)?;
             }
             let problem = match self.try_to_make(wanted, rejected) {
                 Ok(Some(manifest)) => return Ok(manifest),
@@ -113,6 +116,11 @@ impl ManifestSearch {
         })
     }
 
+    fn path_in_use(&self) -> PathBuf {
+        let mut paths = env::var_os(FOUND_AT).map(PathBuf::from).into_iter().chain([self.path.clone()]);
+        paths.find(|it| it.exists()).unwrap_or_else(|| self.own_path())
+    }
+
     fn own_path(&self) -> PathBuf {
         let falls_back_on_the_cache = self.is_named && !self.is_supervised && self.corpus.view.is_none();
         path_to_remake_at(&self.corpus, &self.path, falls_back_on_the_cache)
@@ -132,10 +140,16 @@ impl ManifestSearch {
             let cached = self.corpus.default_manifest_path();
             return indexing::index(&self.corpus.location, &cached, &self.corpus.index_options()).map(Some);
         };
-        let remade = indexing::try_to_remake(&self.corpus, &self.own_path(), digest);
-        // A node that shares the path, or an operator, may have put it in place.
-        let is_sound = |it: &Manifest| it.digest() == digest && rejected != wanted;
-        Manifest::open(&self.path).ok().filter(is_sound).map_or(remade, |manifest| Ok(Some(manifest)))
+        if rejected != wanted {
+            // A node that shares the path, or an operator, may have put it in place.
+            let at_hand = [self.path.clone(), self.own_path()].into_iter().flat_map(|it| Manifest::open(&it));
+            let aside =
+                self.pinned.iter().filter(|_| !self.is_supervised).flat_map(|it| it.open_set_aside(digest));
+            if let Some(found) = at_hand.chain(aside.flatten()).find(|it| it.digest() == digest) {
+                return Ok(Some(found));
+            }
+        }
+        indexing::try_to_remake(&self.corpus, &self.path_in_use(), &self.own_path(), digest)
     }
 
     /// No indexing gives a view. So the job's own copy is renewed from where the user has it, once that is sound.

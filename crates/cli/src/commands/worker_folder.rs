@@ -75,7 +75,7 @@ impl<M: Machine> Machine for Watched<M> {
                 thread::sleep(SETTLE_FOR);
                 out.fail(format!(
                     "cannot start afresh: {}; restart this worker",
-                    reshuffle_program::host::restart()
+                    reshuffle_program::host::restart(&[])
                 ));
             }
         }

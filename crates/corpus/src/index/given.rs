@@ -4,7 +4,7 @@
 
 use std::{ffi::OsStr, io::BufRead, os::unix::ffi::OsStrExt, sync::atomic::AtomicBool};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     files::compare_listing,
@@ -30,6 +30,8 @@ use crate::{
 pub enum Strays {
     Ignore,
     Refuse,
+    /// Also one that has taken the name of a file which the job no longer needs.
+    RefuseUnderAnyName,
 }
 
 /// Fails unless the manifest's files still give its samples, and returns the full names of the strays. Reads only
@@ -133,12 +135,15 @@ fn compare(
     if let Some(flags) = &other_flags {
         flags.check_the_rest(source, &new, &expected, &meter)?;
     }
-    expected.retain(|path, _| !manifest.is_spent(path));
-    own.retain(|file| !manifest.is_spent(&file.path));
+    let is_checked = |file: &&File| strays == Strays::RefuseUnderAnyName && file.stamp.bytes > 0;
+    let checked = FxHashSet::from_iter(own.iter().filter(is_checked).map(|file| file.path.clone()));
+    let is_needed = |path: &Vec<u8>| !manifest.is_spent(path) || checked.contains(path);
+    expected.retain(|path, _| is_needed(path));
+    own.retain(|file| is_needed(&file.path));
     new.retain(|_| !manifest.has_grown());
     add_unlisted(&mut own, location, &expected);
     compare_listing(source, &own, &expected)?;
-    if let (Strays::Refuse, Some(stray)) = (strays, new.first()) {
+    if let Some(stray) = new.first().filter(|_| strays != Strays::Ignore) {
         return Err(source.changed(&stray.path, Change::Added));
     }
     own.retain(|file| !is_known(file, &expected[&file.path]));

@@ -130,7 +130,7 @@ fn setting_aside(
 }
 
 /// Puts the manifest with this digest in place, if it has been set aside or lies `elsewhere`. The corpus may no longer
-/// give it.
+/// give it. The path must be one of reshuffle's own, and no `--manifest`.
 pub fn take_back(
     manifest_path: &Path,
     digest: [u8; 32],
@@ -171,18 +171,13 @@ impl Manifest {
     }
 }
 
-/// Where the manifest at this path lay, if it has been set aside from there.
-pub fn set_aside_from(path: &Path) -> Option<PathBuf> {
-    let is_a_digest = |it: &str| it.len() == 16 && u64::from_str_radix(it, 16).is_ok();
-    Some(path.with_extension("")).filter(|former| {
-        path.extension().and_then(|it| it.to_str()).is_some_and(is_a_digest)
-            && (former.is_file()
-                || Manifest::open(path).is_ok_and(|it| set_aside_path(former, it.digest()) == path))
-    })
+/// The extension that a manifest gains when another takes its place.
+pub fn set_aside_extension(digest: [u8; 32]) -> String {
+    blake3::Hash::from(digest).to_hex()[..16].into()
 }
 
 fn set_aside_path(manifest_path: &Path, digest: [u8; 32]) -> PathBuf {
-    beside(manifest_path, &format!(".{:.16}", blake3::Hash::from(digest).to_hex()))
+    manifest_path.with_added_extension(set_aside_extension(digest))
 }
 
 pub fn open_or_make(

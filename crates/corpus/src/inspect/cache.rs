@@ -8,8 +8,11 @@ use std::{
 use reshuffle_folder::{create_anew, refuse_planted};
 
 use crate::{
-    CorpusError, Manifest, SharedManifest, cache::manifest_cache, manifest::beside, progress::ProgressMeter,
-    source::LoneObject,
+    CorpusError, Manifest, SharedManifest,
+    cache::manifest_cache,
+    manifest::beside,
+    progress::ProgressMeter,
+    source::{LoneObject, Patience},
 };
 
 pub fn path_of(name: &str) -> PathBuf {
@@ -44,7 +47,7 @@ pub fn make(
 pub fn private_copy(shared: &SharedManifest) -> Result<Manifest, CorpusError> {
     let unusable =
         |problem| CorpusError::unusable(format!("manifest {}", shared.0), problem, "check the URL");
-    let object = LoneObject::impatient(&shared.0)?;
+    let object = LoneObject::new(&shared.0, Patience::Reports)?;
     let found = object.find()?.ok_or_else(|| unusable("does not exist"))?;
     let jobs_copy = shared.path_of_copy();
     let url_hash = jobs_copy.file_prefix().unwrap_or_default().display();

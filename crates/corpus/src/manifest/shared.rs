@@ -1,19 +1,16 @@
 //! A manifest at a URL, which one machine writes and all read. Each works from a copy in its cache.
 
-use std::{
-    fs,
-    io::Write,
-    path::{Path, PathBuf},
-    thread,
-    time::Duration,
-};
+use std::{fs, path::PathBuf, thread, time::Duration};
 
-use reshuffle_folder::{create_anew, create_parents, refuse_planted};
+use reshuffle_folder::{create_anew, refuse_planted};
 
 use super::{Manifest, beside};
 use crate::{
-    CorpusError, Location, ObjectUrl, Selection, default_manifest_path, error::DENIED, file_kind::marks,
-    parallel::unique_number, progress::ProgressMeter, source::LoneObject,
+    CorpusError, Location, ObjectUrl, Selection, default_manifest_path,
+    error::DENIED,
+    file_kind::marks,
+    progress::ProgressMeter,
+    source::{Content, LoneObject, Patience},
 };
 
 const DENIALS_OF_A_MISSING_OBJECT: u32 = 3;
@@ -30,21 +27,24 @@ impl SharedManifest {
     /// No more is read of a file beside a manifest. A job's changes fit into one message, and into this as JSON.
     pub const MAX_BYTES_BESIDE: u64 = 128 << 20;
 
+    fn object(&self) -> Result<LoneObject<'_>, CorpusError> {
+        LoneObject::new(&self.0, Patience::Waits)
+    }
+
     pub fn exists(&self) -> Result<bool, CorpusError> {
-        LoneObject::new(&self.0)?.exists()
+        self.object()?.exists()
     }
 
     /// `None` if nobody has written it yet.
     pub fn fetch(&self) -> Result<Option<Manifest>, CorpusError> {
-        let (object, path) = (LoneObject::new(&self.0)?, self.path_of_copy());
+        let (object, path) = (self.object()?, self.path_of_copy());
         let (unfinished, failed) = (beside(&path, ".unfinished"), CorpusError::writing(&path));
         refuse_planted(&path).map_err(&failed)?;
         let _lock = ProgressMeter::new(&|_| {}).lock(&beside(&path, ".lock")).map_err(&failed)?;
         let file = create_anew(&unfinished, 0o600).map_err(&failed)?;
         let fetch = || {
-            if !object.download(&file, &unfinished, u64::MAX)? {
-                return Ok(None);
-            }
+            let Some(found) = object.find()? else { return Ok(None) };
+            object.copy(&found, &file, &unfinished, u64::MAX)?;
             Manifest::open(&unfinished).map_err(|error| self.unreadable(&error))?;
             file.sync_all().and_then(|()| fs::rename(&unfinished, &path)).map_err(&failed)?;
             Manifest::open(&path).map(Some)
@@ -54,7 +54,7 @@ impl SharedManifest {
         fetched
     }
 
-    /// As [`fetch`](Self::fetch), for a caller that will then [`publish`](Self::publish) one.
+    /// As [`fetch`](Self::fetch), for a caller that refuses, or writes one, if there is none.
     ///
     /// S3 denies a missing object to keys that may not list. So a denial counts as that if it repeats, and neither a
     /// listing nor a made-up name is answered otherwise. If the manifest is there after all, the write's condition keeps it.
@@ -74,25 +74,10 @@ impl SharedManifest {
         Ok(self.endings()?.is_some_and(|endings| endings.iter().any(String::is_empty)))
     }
 
-    /// Writes `manifest` there, unless another has come first. Returns the one that is there afterwards.
-    pub fn publish(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
-        // Indexing may have taken hours, and not every store honours the write's condition.
-        if !self.exists().is_ok_and(|exists| exists) {
-            self.upload(manifest.path())?;
-        }
-        self.fetch()?
-            .ok_or_else(|| self.unusable("is not there, though it was just written", "use another store"))
-    }
-
     /// Writes the witness if these keys may. Keys that may neither list nor write depend on it. One that is there is
     /// never replaced, since keys that may read only their own objects would then pass for keys that see everything.
     pub fn leave_a_witness(&self) {
-        let draft = beside(&self.path_of_copy(), &format!(".{:016x}", unique_number()));
-        let written = create_parents(&draft).and_then(|()| create_anew(&draft, 0o600)?.write_all(b"{}"));
-        let outcome =
-            written.map_err(CorpusError::writing(&draft)).and_then(|()| self.beside(WITNESS).upload(&draft));
-        _ = fs::remove_file(&draft);
-        if let Err(error) = outcome {
+        if let Err(error) = self.beside(WITNESS).create(Content::Bytes(b"{}")) {
             tracing::debug!("cannot write beside the manifest: {error}");
         }
     }
@@ -117,10 +102,9 @@ impl SharedManifest {
 
     /// The file's first [`Self::MAX_BYTES_BESIDE`] bytes, whatever they are.
     pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
-        let mut bytes = Vec::new();
-        Ok(LoneObject::new(&self.0)?
-            .download(&mut bytes, &self.path_of_copy(), Self::MAX_BYTES_BESIDE)?
-            .then_some(bytes))
+        let (object, mut bytes) = (self.object()?, Vec::new());
+        let Some(found) = object.find()? else { return Ok(None) };
+        object.copy(&found, &mut bytes, &self.path_of_copy(), Self::MAX_BYTES_BESIDE).map(|()| Some(bytes))
     }
 
     /// The bytes of the object whose name has this extension too. `None` if nobody has written it.
@@ -156,21 +140,21 @@ impl SharedManifest {
 
     /// What follows this URL in each object's that begins with it. `None` if they may not be listed.
     pub fn endings(&self) -> Result<Option<Vec<String>>, CorpusError> {
-        LoneObject::new(&self.0)?.endings()
+        Ok(self.object()?.endings()?.map(|it| it.into_keys().collect()))
     }
 
     /// Does nothing if another has come first.
-    pub fn upload(&self, file: &Path) -> Result<(), CorpusError> {
-        LoneObject::new(&self.0)?.create(file)
+    pub fn create(&self, content: Content) -> Result<(), CorpusError> {
+        self.object()?.create(content)
     }
 
-    /// Whether the store keeps [`Self::upload`]'s condition. To find out, it writes these bytes here.
+    /// Whether the store keeps [`Self::create`]'s condition. To find out, it writes these bytes here.
     pub fn is_written_only_once(&self, bytes: &'static [u8]) -> Result<bool, CorpusError> {
-        LoneObject::new(&self.0)?.is_written_only_once(bytes)
+        self.object()?.is_written_only_once(bytes)
     }
 
-    pub fn replace(&self, bytes: &[u8]) -> Result<(), CorpusError> {
-        LoneObject::new(&self.0)?.replace(bytes)
+    pub fn replace(&self, content: Content) -> Result<(), CorpusError> {
+        self.object()?.replace(content)
     }
 
     /// Refuses a URL at which the manifest would become a sample.
@@ -189,6 +173,11 @@ impl SharedManifest {
         Ok(())
     }
 
+    /// The manifest that this one is named after, if its name has an extension.
+    pub fn without_extension(&self) -> Option<Self> {
+        self.0.without_extension().map(Self)
+    }
+
     pub fn path_of_copy(&self) -> PathBuf {
         beside(&default_manifest_path(&Location::Objects(self.0.clone()), &Selection::default()), ".fetched")
     }
@@ -203,7 +192,7 @@ impl SharedManifest {
             }
             _ => self.unusable(
                 "is damaged, or is not a manifest",
-                "put the job's manifest back, or give another URL",
+                "put the manifest back, or delete it and run `reshuffle index` with the same --manifest",
             ),
         }
     }

@@ -3,8 +3,8 @@
 use std::{thread, time::Duration};
 
 use reshuffle_corpus::{
-    IndexOptions, Location, NamedSource, Selection, SharedManifest, Sources, Strays, check_files, index,
-    index_the_oldest,
+    Content, IndexOptions, Location, Manifest, NamedSource, Selection, SharedManifest, Sources, Strays,
+    check_files, index, index_the_oldest,
 };
 use reshuffle_vetting::vetter;
 
@@ -51,7 +51,7 @@ fn a_lost_manifest_of_several_sources_is_made_again_from_the_oldest_files_of_all
 }
 
 #[test]
-fn the_first_manifest_at_a_url_stays_and_a_large_one_goes_in_parts() {
+fn the_first_manifest_at_a_url_stays_until_it_is_replaced_and_a_large_one_goes_in_parts() {
     in_s3(|corpus| {
         let of = |samples: u32| {
             let location = format!("synthetic:samples={samples},size=8").parse().unwrap();
@@ -60,13 +60,18 @@ fn the_first_manifest_at_a_url_stays_and_a_large_one_goes_in_parts() {
         };
         let shared = SharedManifest("s3://bucket/job".parse().unwrap());
         assert!(shared.fetch().unwrap().is_none());
-        for manifest in [of(3), of(4)] {
-            assert_eq!(shared.publish(&manifest).unwrap().sizes().samples(), 3);
+        let (large, shared_large) = (of(700_000), SharedManifest("s3://bucket/large".parse().unwrap()));
+        let file = |manifest: &Manifest| std::fs::File::open(manifest.path()).unwrap();
+        for manifest in [of(3), of(4), large.clone()] {
+            shared.create(Content::File(&file(&manifest))).unwrap();
+            assert_eq!(shared.fetch().unwrap().unwrap().sizes().samples(), 3);
         }
-        let large = of(700_000);
         let bytes = std::fs::read(large.path()).unwrap();
         assert!(bytes.len() > 32 << 20);
-        let fetched = SharedManifest("s3://bucket/large".parse().unwrap()).publish(&large).unwrap();
-        assert!(std::fs::read(fetched.path()).unwrap() == bytes);
+        shared_large.create(Content::File(&file(&large))).unwrap();
+        shared.replace(Content::File(&file(&large))).unwrap();
+        for place in [shared, shared_large] {
+            assert!(std::fs::read(place.fetch().unwrap().unwrap().path()).unwrap() == bytes);
+        }
     });
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::{ArgMatches, Command, parser::ValueSource};
-use reshuffle_corpus::{CorpusError, IndexOptions, Manifest, Strays};
+use reshuffle_corpus::{CorpusError, Manifest, Strays};
 use reshuffle_master::{
     Expected, Saved,
     identity::{GivesUp, Insisted, Samples, Verdict},
@@ -176,10 +176,16 @@ impl GivenCorpus {
             let view = at_hand.map_or_else(|| Manifest::open(&self.manifest_path), Ok)?;
             return pinning::hold_to(&self.corpus, &view, Strays::Ignore).map(|()| view);
         }
-        let options = IndexOptions { has_begun: is_pinned, ..self.corpus.index_options() };
-        // Only `index`, `run` and `up` make the manifest at a path that somebody has named.
-        let path = if is_pinned { self.manifest_path.clone() } else { self.corpus.default_manifest_path() };
-        indexing::index(&self.corpus.location, &path, &options)
+        // Only `reshuffle index` writes a manifest that somebody has named.
+        if let Some(manifest) = at_hand.filter(|_| is_pinned) {
+            manifest.check_selection(&self.corpus.selection)?;
+            return pinning::hold_to(&self.corpus, &manifest, Strays::Ignore).map(|()| manifest);
+        }
+        indexing::index(
+            &self.corpus.location,
+            &self.corpus.default_manifest_path(),
+            &self.corpus.index_options(),
+        )
     }
 
     fn is_pinned(&self) -> bool {
@@ -209,8 +215,8 @@ impl GivenCorpus {
         if !recorded.location.is_empty() {
             self.corpus.check_against(recorded)?;
         }
-        if self.is_manifest_named && !self.is_supervised {
-            indexing::check_may_take_the_place_of(&self.manifest_path, record.payload.spec.corpus)?;
+        if let Some(place) = self.pinned.as_ref().filter(|_| !self.is_supervised) {
+            indexing::check_is_of_the_job(place, &self.manifest_path, record.payload.spec.corpus)?;
         }
         let is_as_recorded = recorded.location == self.corpus.location.to_string()
             && (!self.is_pinned()
@@ -237,8 +243,12 @@ impl GivenCorpus {
             return Manifest::open(&self.manifest_path).is_err();
         }
         let is_the_users = self.is_manifest_named && !self.is_supervised;
+        let is_set_aside = |it: &ManifestPlace| matches!(it.open_set_aside(job.corpus), Ok(Some(_)));
+        if is_the_users && self.pinned.as_ref().is_some_and(is_set_aside) {
+            return true;
+        }
         let path = path_to_remake_at(&self.corpus, &self.manifest_path, is_the_users);
-        let remade = indexing::try_to_remake(&self.corpus, &path, job.corpus);
+        let remade = indexing::try_to_remake(&self.corpus, &self.manifest_path, &path, job.corpus);
         !matches!(
             remade.inspect_err(|error| tracing::warn!("going by the job record, since {error}")),
             Ok(None)

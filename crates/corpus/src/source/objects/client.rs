@@ -25,8 +25,8 @@ use tokio::{
 };
 
 use super::{
-    create_only::CreateOnly,
     login::{AmazonLogin, GoogleLogin, Login},
+    lone_requests::{LoneRequests, Purpose},
     raw_pages::RawPages,
     redact::without_values,
     throttle::Throttled,
@@ -81,7 +81,7 @@ impl Client {
 }
 
 /// The error never holds a setting's value, which might be a secret.
-pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, String> {
+pub fn connect(url: &ObjectUrl, idle_connections: usize, purpose: Purpose) -> Result<Client, String> {
     // Silence is limited instead of total time, which would fail large reads on slow links.
     let options = ClientOptions::new().with_timeout_disabled().with_read_timeout(Duration::from_secs(20));
     let options = options.with_pool_max_idle_per_host(idle_connections);
@@ -93,7 +93,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
     let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: RETRIES_WITHIN };
     let raw_pages = RawPages::default();
     let watched = raw_pages.clone();
-    let connector = || Tolerant(watched.clone(), url.store);
+    let connector = || LoneRequests(Tolerant(watched.clone(), url.store), url.store, purpose);
     let client = match url.store {
         Store::S3 => {
             let is_endpoint =
@@ -104,7 +104,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
                 settings.into_iter().fold(builder, |builder, (key, value)| builder.with_config(key, value));
             let (builder, login) = with_amazon_login(builder)?;
             builder
-                .with_http_connector(Throttled(CreateOnly::in_s3(connector())))
+                .with_http_connector(Throttled(connector()))
                 .with_bucket_name(&url.bucket)
                 .build()
                 .map(|store| Client::of_cloud(store, raw_pages, login))
@@ -136,8 +136,7 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize) -> Result<Client, Strin
             let options = options.with_allow_http(url.store == Store::Http);
             let build = |retry| {
                 let builder = HttpBuilder::new().with_url(url.base()).with_client_options(options.clone());
-                let connector = Throttled(CreateOnly::on_a_web_server(connector()));
-                builder.with_retry(retry).with_http_connector(connector).build().map(Arc::new)
+                builder.with_retry(retry).with_http_connector(Throttled(connector())).build().map(Arc::new)
             };
             build(RetryConfig { max_retries: 0, ..retry.clone() }).and_then(|hasty| {
                 Ok(Client {

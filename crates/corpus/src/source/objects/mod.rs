@@ -2,10 +2,10 @@
 
 mod awaited;
 mod client;
-mod create_only;
 mod failure;
 mod login;
 mod lone_object;
+mod lone_requests;
 mod markers;
 mod probe;
 mod raw_pages;
@@ -18,6 +18,6 @@ mod tolerant;
 mod traffic;
 
 pub use awaited::{StoreRequest, awaited_request};
-pub use lone_object::{LoneObject, ObjectLookout};
+pub use lone_object::{Content, LoneObject, ObjectLookout};
 pub use source::Objects;
 pub use traffic::{StorePace, abandon_store_reads, store_bytes, store_pace, store_requests};

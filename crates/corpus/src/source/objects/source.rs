@@ -23,6 +23,7 @@ use super::{
     awaited::Wanted,
     client::{self, Client, RETRIES_WITHIN, block_on},
     failure::{Failure, settings_remedy},
+    lone_requests::Purpose,
     markers::{self, Listed, ParentFinder},
     requests::RequestLimiter,
     retry::{CUT_SHORT_ATTEMPTS, CUT_SHORT_PAUSE, Retrier},
@@ -81,9 +82,18 @@ pub struct Objects {
 
 impl Objects {
     pub fn new(url: &ObjectUrl, patience: Patience) -> Result<Self, CorpusError> {
+        Self::through(url, patience, |idle| client::connect(url, idle, Purpose::ReadingACorpus))
+    }
+
+    /// `connect` is told how many idle connections are of use.
+    pub(super) fn through(
+        url: &ObjectUrl,
+        patience: Patience,
+        connect: impl FnOnce(usize) -> Result<Client, String>,
+    ) -> Result<Self, CorpusError> {
         let (location, store, requests) =
             (Location::Objects(url.clone()), url.store, Arc::new(RequestLimiter::new()));
-        let client = client::connect(url, requests.max_reads).map_err(|cause| {
+        let client = connect(requests.max_reads).map_err(|cause| {
             CorpusError::unusable(
                 url.to_string(),
                 format!("cannot be opened: {cause}"),
@@ -437,7 +447,7 @@ impl Objects {
                 reply => reply.map_err(failed)?,
             };
             // Not every store honours If-Match.
-            if !without_weak_etag(file.stamp.clone()).admits(&without_weak_etag(stamp(&reply.meta))) {
+            if !may_be_one_version(&file.stamp, &stamp(&reply.meta)) {
                 return Err(self.changed(&file.path, Change::Modified));
             }
             // object_store goes on with a reply that breaks off, but only if it has an ETag, and only for so long.
@@ -526,7 +536,7 @@ impl RemoteSource for Objects {
 }
 
 /// An object's size and version. The ETag loses its quotes, which some stores give in a header but not in a listing.
-fn stamp(meta: &ObjectMeta) -> Stamp {
+pub(super) fn stamp(meta: &ObjectMeta) -> Stamp {
     let version = match (meta.e_tag.as_deref(), meta.last_modified.timestamp()) {
         (Some(etag), _) if !etag.starts_with("W/") => etag.trim_matches('"').into(),
         // The server gave no date. A weak ETag may stay the same when the bytes do not.
@@ -538,9 +548,19 @@ fn stamp(meta: &ObjectMeta) -> Stamp {
 }
 
 /// A new weak ETag is a reason to hash a file again, but not to refuse a read: each server of a site may have its own.
-fn without_weak_etag(mut stamp: Stamp) -> Stamp {
-    stamp.version.truncate(stamp.version.iter().take_while(|&&byte| byte != b'\n').count());
-    stamp
+/// Apache's is weak for a file's first second, and then the same tag is strong.
+fn may_be_one_version(known: &Stamp, found: &Stamp) -> bool {
+    let [(own, weak), (other, other_weak)] = [known, found].map(|stamp| {
+        let mut lines = stamp.version.splitn(2, |&byte| byte == b'\n');
+        (lines.next().unwrap_or_default(), lines.next())
+    });
+    let is_weak_form_of =
+        |weak: Option<&[u8]>, strong: &[u8]| weak.is_some_and(|it| it == [b"W/\"", strong, b"\""].concat());
+    known.bytes == found.bytes
+        && (own.is_empty()
+            || own == other
+            || is_weak_form_of(weak, other)
+            || is_weak_form_of(other_weak, own))
 }
 
 impl Source for Objects {

@@ -1,0 +1,99 @@
+//! How `reshuffle index` puts a manifest at `--manifest`. No other command writes one there.
+//!
+//! The name keeps its meaning: takedowns and changes stay beside it, and a manifest that is replaced is kept with a suffix.
+
+use std::fs;
+
+use anyhow::{Context, Result, bail, ensure};
+use reshuffle_corpus::{Content, IndexOptions, Manifest, SharedManifest, Strays, set_aside_extension};
+
+use crate::{
+    corpus::CorpusSpec,
+    indexing::index_again,
+    logging,
+    pinning::{ManifestPlace, hold_to},
+    takedowns::Takedowns,
+};
+
+/// The manifest of the corpus as it is now, once it is at `place`.
+pub fn index_at(place: &ManifestPlace, corpus: &CorpusSpec, options: &IndexOptions) -> Result<Manifest> {
+    let found = match place {
+        // Indexing says what is wrong with a path, and replaces a damaged manifest.
+        ManifestPlace::Path(path) => Manifest::open(path).ok(),
+        ManifestPlace::Url(shared) => {
+            shared.refuse_inside(&corpus.location)?;
+            shared.fetch_before_writing()?
+        }
+    };
+    let (found, home) = (found.map(|it| place.check_kind(None, it)).transpose()?, place.home()?);
+    let leads_elsewhere = home.to_string() != place.to_string();
+    if let Some(found) = &found {
+        // Without the files that hold only taken-down samples, indexing would make a manifest that no job of this one can use.
+        let has_takedowns =
+            Takedowns::read(place).is_ok_and(|it| !it.is_empty() && it.apply_to(found).is_ok());
+        if (leads_elsewhere || has_takedowns) && found.selection() == corpus.selection {
+            match hold_to(corpus, found, Strays::RefuseUnderAnyName) {
+                Ok(()) => return Ok(found.clone()),
+                Err(error) if error.is_transient() => bail!(error),
+                Err(_) => {}
+            }
+        }
+    }
+    ensure!(
+        !leads_elsewhere,
+        "{place} is not the manifest of the corpus as it is now, and its takedowns are kept beside {home}, to which it \
+         leads; to index anew, give --manifest {home}"
+    );
+    let made = match place {
+        ManifestPlace::Path(path) => {
+            let made = index_again(&corpus.location, path, options)?;
+            // The user has now asked for this one, so a job may be pinned to it, though an old node may have made it.
+            _ = fs::remove_file(path.with_added_extension("as-found"));
+            made
+        }
+        ManifestPlace::Url(shared) => {
+            let made = index_again(&corpus.location, &corpus.default_manifest_path(), options)?;
+            upload(shared, &made).map(|()| made)?
+        }
+    };
+    if let Some(former) = found.map(|it| it.digest()).filter(|it| *it != made.digest()) {
+        logging::notice(&format!(
+            "the samples have changed; to go on with a job that began before, give it --manifest {}",
+            place.set_aside_as(former)?
+        ));
+    }
+    Ok(made)
+}
+
+fn upload(shared: &SharedManifest, made: &Manifest) -> Result<()> {
+    let open = |it: &Manifest| {
+        fs::File::open(it.path()).with_context(|| format!("cannot read {}", it.path().display()))
+    };
+    let fetch = |from: &SharedManifest| {
+        from.fetch()?.with_context(|| format!("{} is not there, though it was just written", from.0))
+    };
+    let file = open(made)?;
+    // Indexing may have taken hours, and not every store honours a write's condition.
+    if !shared.exists().is_ok_and(|exists| exists) {
+        shared.create(Content::File(&file))?;
+    }
+    shared.leave_a_witness();
+    let there = ManifestPlace::Url(shared.clone()).check_kind(None, fetch(shared)?)?;
+    if there.digest() == made.digest() {
+        return Ok(());
+    }
+    let aside = shared.beside(&set_aside_extension(there.digest()));
+    aside.create(Content::File(&open(&there)?))?;
+    ensure!(
+        fetch(&aside)?.digest() == there.digest(),
+        "cannot keep the former manifest as {}, which is another; move that away",
+        aside.0
+    );
+    shared.replace(Content::File(&file))?;
+    ensure!(
+        fetch(shared)?.digest() == made.digest(),
+        "another command has just indexed to {}; repeat this one",
+        shared.0
+    );
+    Ok(())
+}
