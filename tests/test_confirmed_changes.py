@@ -452,15 +452,14 @@ def test_new_machines_that_all_lack_the_manifests_share_miss_no_drop(tmp_path, p
 
 
 def test_new_machines_miss_no_drop_under_a_launch_with_a_mistyped_url(tmp_path, pinned):
-    """`run` and `up` write the manifest at a URL that has none, so this is also how a new job begins."""
     with serving(tmp_path / "kept") as server:
         flags = ["--job", "ours", *pinned[:-1]]
         with up_in(tmp_path, "first", *flags, f"{server.url}/job") as job:
             assert drop(tmp_path, job.run, GONE).returncode == 0
-        with up_in(tmp_path, "new", *flags, f"{server.url}/mistyped") as job:
-            keys = keys_in(job, 0)
-    with bug_shows():
-        assert GONE not in keys
+        line = ["--corpus", tmp_path / "corpus", "--dir", tmp_path / "new", *flags, f"{server.url}/mistyped"]
+        for launch in (["up", "--workers", 1, *line], ["run", *line, "--", "true"]):
+            assert "mistyped does not exist; check the URL" in refusal(*launch)
+    assert not [*tmp_path.glob("kept/mistyped*")]
 
 
 def test_a_sender_that_restarts_after_a_twins_drop_serves_on(tmp_path, pinned):
@@ -658,7 +657,10 @@ def test_a_manifest_that_index_has_set_aside_keeps_its_changes(tmp_path, pinned)
         assert (len(keys), GONE in keys) == (107, False)
         assert drop(tmp_path, job.run, GONE_TOO).returncode == 0
         job.command("corpus", "add", f"more={tmp_path}/more")
-    output_of("index", tmp_path / "corpus", "--manifest", aside)
+    assert f"give --manifest {pinned[-1]}" in refusal("index", tmp_path / "corpus", "--manifest", aside)
+    # 0.5.0 did index there, and so set it aside twice.
+    shutil.copy(aside, f"{aside}{aside.suffix}")
+    shutil.copy(pinned[-1], aside)
     with up_in(tmp_path, "third", *pinned[:-1], f"{aside}{aside.suffix}") as job:
         assert keys_in(job, 2) == keys - {GONE_TOO} | {"more/late"}
     with up_in(tmp_path, "other", *pinned) as job:
@@ -850,7 +852,7 @@ def test_an_addition_changes_no_epoch_that_other_machines_could_not_note(
                 assert keys_in(job, 5) == released
 
 
-def test_a_manifest_that_the_job_has_written_shows_which_keys_would_miss_its_changes(
+def test_a_manifest_that_narrow_keys_have_written_shows_which_keys_would_miss_its_changes(
     tmp_path: Path, pinned: list[object], site: Site
 ) -> None:
     def deny_the_missing(request: BaseHTTPRequestHandler) -> object:
@@ -858,6 +860,7 @@ def test_a_manifest_that_the_job_has_written_shows_which_keys_would_miss_its_cha
 
     with serving(tmp_path / "kept") as server:
         pinned[-1], server.interfere = f"{server.url}/own", deny_the_missing
+        output_of("index", tmp_path / "corpus", *pinned[2:])
         with up_in(tmp_path, "first", *pinned) as job:
             assert drop(tmp_path, job.run, GONE).returncode == 0
         server.interfere = lambda request: request.path != "/own" and (403, b"")

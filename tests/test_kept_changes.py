@@ -20,13 +20,10 @@ def sources(folder):
 @pytest.fixture(params=["path", "url"])
 def manifest(request, tmp_path, folder, sources):
     (tmp_path / "kept").mkdir()
-    if request.param == "path":
-        made = command("index", "--source", f"a={folder}/a", "--manifest", tmp_path / "kept/job")
-        assert made.returncode == 0, made.stderr
-        yield tmp_path / "kept/job"
-    else:
-        with serving(tmp_path / "kept") as server:
-            yield f"{server.url}/job"
+    with serving(tmp_path / "kept") as server:
+        place = tmp_path / "kept/job" if request.param == "path" else f"{server.url}/job"
+        output_of("index", "--source", f"a={folder}/a", "--manifest", place)
+        yield place
 
 
 def test_machines_that_are_new_or_out_of_date_go_on_with_the_changes(tmp_path, folder, sources, manifest):
@@ -68,6 +65,7 @@ def test_a_change_is_confirmed_only_once_it_is_kept(tmp_path, folder, sources):
     (tmp_path / "keys").write_text("class0/0.bin")
     with serving(tmp_path / "kept") as server:
         flags = ["--readers", 4, "--manifest", f"{server.url}/job"]
+        output_of("index", folder / "a", *flags[2:])
         with Cluster(folder / "a", tmp_path / "run", 1, *flags) as job:
             server.interfere = lambda request: request.command == "PUT" and (403, b"")
             line = refusal("corpus", job.run, "drop", "--keys", tmp_path / "keys")

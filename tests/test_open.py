@@ -362,6 +362,7 @@ def test_it_takes_no_lock_and_changes_no_file_of_a_job(up, tmp_path, folder):
     (tmp_path / "kept").mkdir()
     with serving(tmp_path / "kept") as server, contextlib.ExitStack() as locks:
         url, staging = f"{server.url}/job", tmp_path / "staging"
+        output_of("index", folder, "--no-staging", "--manifest", url)
         job = up(1, "--readers", 2, "--manifest", url, "--staging", staging, corpus=folder)
         samples = received(job, decode=bytes)
         job.stop()

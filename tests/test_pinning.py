@@ -68,6 +68,7 @@ def test_up_keeps_a_job_under_flags_that_select_the_same_samples(up, folder):
 
 def test_a_manifest_at_a_url_holds_a_job_on_machines_that_are_all_new(site, corpus, tmp_path, url, folder):
     flags = ("--manifest", url, "--senders", 2)
+    indexed(tmp_path / "corpus", "--manifest", url)
     job, log = trained(site.launch("ab", *flags), corpus)
     assert " new " not in log
     written = (folder / "job").stat().st_mtime_ns
@@ -87,8 +88,9 @@ def test_a_manifest_at_a_url_holds_a_job_on_machines_that_are_all_new(site, corp
     assert_refused_by_all(site.launch("ef", *flags, command=["true"]), f"{min(corpus)} went missing")
 
 
-def test_a_stored_job_is_pinned_by_a_url_that_is_given_only_later(site, corpus, tmp_path, url):
-    job, _ = trained(site.launch("a"), corpus)
+def test_a_stored_job_is_pinned_by_a_url_that_is_given_only_later(site, corpus, tmp_path, url, folder):
+    job, _ = trained(machines := site.launch("a"), corpus)
+    shutil.copy(machines[0].dir / "run-0/manifest", folder / "job")
     write_files(tmp_path / "corpus", "new.bin")
     for host in "ab":
         same_job, log = trained(site.launch(host, "--manifest", url), corpus)
@@ -96,11 +98,10 @@ def test_a_stored_job_is_pinned_by_a_url_that_is_given_only_later(site, corpus, 
         assert "1 file is new" in log
 
 
-def test_index_writes_a_url_once_and_up_senders_and_slice_read_it(up, corpus, tmp_path, url):
+def test_index_writes_a_url_and_up_senders_and_slice_read_it(up, corpus, tmp_path, url):
     for _ in range(2):
         assert indexed(tmp_path / "corpus", "--manifest", url)[0] == len(corpus)
     write_files(tmp_path / "corpus", "new.bin")
-    assert_refused(["index", tmp_path / "corpus", "--manifest", url], url, "other samples")
     cluster = up(2, "--manifest", url, "--scheme", "uncoded", "--spare", 0)
     assert_whole(cluster.epoch(0), corpus)
     assert "1 file is new" in cluster.log.read_text()

@@ -169,13 +169,15 @@ def test_a_machine_that_indexes_during_a_launch_erases_its_copies(
     assert not holders(tmp_path / "caches", gone)
 
 
-@pytest.mark.parametrize("mistake", ["missing", "empty", "grown"])
+@pytest.mark.parametrize("mistake", ["missing", "empty", "of another corpus"])
 def test_replace_with_new_job_stops_nothing_over_a_corpus_that_is_refused(site, corpus, tmp_path, mistake):
+    (gone := tmp_path / "corpus/gone").write_bytes(b"gone")
     succeed("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    gone.unlink()
     train(machines := site.launch("a", *NAMED), 0, corpus)
     (tmp_path / "empty").mkdir()
     (tmp_path / "corpus/new").write_bytes(b"new")
-    flags = ("--manifest", "manifest") if mistake == "grown" else ("--corpus", mistake)
+    flags = ("--manifest", "manifest") if mistake == "of another corpus" else ("--corpus", mistake)
     assert_refused_by_all(site.launch("a", *NAMED, "--replace", "--new-job", *flags), "has not stopped")
     train(machines, 1, corpus)
     shutil.copytree(tmp_path / "corpus", tmp_path / "other")

@@ -118,7 +118,7 @@ def test_an_outage_that_begins_at_a_second_source_is_waited_out(store):
 
 
 @pytest.mark.parametrize("quirk", ["a conflict", "no conditions", "no listing"])
-def test_a_manifest_is_written_once_on_an_ordinary_store(store, folder, quirk):
+def test_no_manifest_is_lost_on_an_ordinary_store(store, folder, quirk):
     conflicts, manifest = [(409, b"")], folder / "bucket/manifest"
 
     def answer(request):
@@ -134,8 +134,9 @@ def test_a_manifest_is_written_once_on_an_ordinary_store(store, folder, quirk):
     store.interfere = answer
     assert indexed("s3://bucket/a.jsonl", "--manifest", "s3://bucket/manifest")[0] == 10
     first = manifest.read_bytes()
-    run_reshuffle("index", "s3://bucket/b.jsonl", "--manifest", "s3://bucket/manifest")
-    assert manifest.read_bytes() == first
+    assert indexed("s3://bucket/b.jsonl", "--manifest", "s3://bucket/manifest")[0] == 1
+    (aside,) = folder.glob("bucket/manifest." + "?" * 16)
+    assert aside.read_bytes() == first != manifest.read_bytes()
 
 
 @pytest.mark.parametrize("status", [403, 405])

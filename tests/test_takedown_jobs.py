@@ -213,6 +213,7 @@ def test_its_bytes_leave_the_disks_and_its_files_may_go_at_once(
     with serving(folder) as bucket:
         corpus = f"{bucket.url}/{{0..1}}.tar" if kept_as == "mirrored" else folder
         flags = ["--manifest", f"{store.url}/job", "--staging", tmp_path / "staging", "--readers", 2]
+        output_of("index", corpus, "--no-staging", *flags[:2])
         job, gone = up(2, *flags, corpus=corpus), members[0] + members[1][:5]
         assert len(read(job, 0)) == 40
         wait_until(lambda: holders(tmp_path / "staging", members[1][:5]), "the sender has its copies")

@@ -10,13 +10,16 @@ use reshuffle_corpus::{Content, IndexOptions, Manifest, SharedManifest, Strays, 
 use crate::{
     corpus::CorpusSpec,
     indexing::index_again,
-    logging,
     pinning::{ManifestPlace, hold_to},
     takedowns::Takedowns,
 };
 
-/// The manifest of the corpus as it is now, once it is at `place`.
-pub fn index_at(place: &ManifestPlace, corpus: &CorpusSpec, options: &IndexOptions) -> Result<Manifest> {
+/// The manifest of the corpus as it is now, once it is at `place`. With it comes where any former one now lies.
+pub fn index_at(
+    place: &ManifestPlace,
+    corpus: &CorpusSpec,
+    options: &IndexOptions,
+) -> Result<(Manifest, Option<ManifestPlace>)> {
     let found = match place {
         // Indexing says what is wrong with a path, and replaces a damaged manifest.
         ManifestPlace::Path(path) => Manifest::open(path).ok(),
@@ -33,7 +36,7 @@ pub fn index_at(place: &ManifestPlace, corpus: &CorpusSpec, options: &IndexOptio
             Takedowns::read(place).is_ok_and(|it| !it.is_empty() && it.apply_to(found).is_ok());
         if (leads_elsewhere || has_takedowns) && found.selection() == corpus.selection {
             match hold_to(corpus, found, Strays::RefuseUnderAnyName) {
-                Ok(()) => return Ok(found.clone()),
+                Ok(()) => return Ok((found.clone(), None)),
                 Err(error) if error.is_transient() => bail!(error),
                 Err(_) => {}
             }
@@ -44,6 +47,7 @@ pub fn index_at(place: &ManifestPlace, corpus: &CorpusSpec, options: &IndexOptio
         "{place} is not the manifest of the corpus as it is now, and its takedowns are kept beside {home}, to which it \
          leads; to index anew, give --manifest {home}"
     );
+    let former = found.map(|it| it.digest());
     let made = match place {
         ManifestPlace::Path(path) => {
             let made = index_again(&corpus.location, path, options)?;
@@ -53,19 +57,15 @@ pub fn index_at(place: &ManifestPlace, corpus: &CorpusSpec, options: &IndexOptio
         }
         ManifestPlace::Url(shared) => {
             let made = index_again(&corpus.location, &corpus.default_manifest_path(), options)?;
-            upload(shared, &made).map(|()| made)?
+            upload(shared, &made, former).map(|()| made)?
         }
     };
-    if let Some(former) = found.map(|it| it.digest()).filter(|it| *it != made.digest()) {
-        logging::notice(&format!(
-            "the samples have changed; to go on with a job that began before, give it --manifest {}",
-            place.set_aside_as(former)?
-        ));
-    }
-    Ok(made)
+    let aside = former.filter(|it| *it != made.digest()).map(|it| place.set_aside_as(it)).transpose()?;
+    Ok((made, aside))
 }
 
-fn upload(shared: &SharedManifest, made: &Manifest) -> Result<()> {
+/// Replaces only the `former` manifest, which was there when indexing began.
+fn upload(shared: &SharedManifest, made: &Manifest, former: Option<[u8; 32]>) -> Result<()> {
     let open = |it: &Manifest| {
         fs::File::open(it.path()).with_context(|| format!("cannot read {}", it.path().display()))
     };
@@ -78,21 +78,21 @@ fn upload(shared: &SharedManifest, made: &Manifest) -> Result<()> {
         shared.create(Content::File(&file))?;
     }
     shared.leave_a_witness();
-    let there = ManifestPlace::Url(shared.clone()).check_kind(None, fetch(shared)?)?;
-    if there.digest() == made.digest() {
-        return Ok(());
+    let mut there = fetch(shared)?;
+    if there.digest() != made.digest() && Some(there.digest()) == former {
+        let aside = shared.beside(&set_aside_extension(there.digest()));
+        aside.create(Content::File(&open(&there)?))?;
+        ensure!(
+            fetch(&aside)?.digest() == there.digest(),
+            "cannot keep the former manifest as {}, which is another; move that away",
+            aside.0
+        );
+        shared.replace(Content::File(&file))?;
+        there = fetch(shared)?;
     }
-    let aside = shared.beside(&set_aside_extension(there.digest()));
-    aside.create(Content::File(&open(&there)?))?;
     ensure!(
-        fetch(&aside)?.digest() == there.digest(),
-        "cannot keep the former manifest as {}, which is another; move that away",
-        aside.0
-    );
-    shared.replace(Content::File(&file))?;
-    ensure!(
-        fetch(shared)?.digest() == made.digest(),
-        "another command has just indexed to {}; repeat this one",
+        there.digest() == made.digest(),
+        "another command has meanwhile put the manifest of other samples at {}; to replace that, repeat this one",
         shared.0
     );
     Ok(())

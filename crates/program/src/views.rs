@@ -39,9 +39,13 @@ impl fmt::Display for ViewName {
 }
 
 impl ManifestPlace {
-    /// Where this manifest's view of that name lies. Without a name, the manifest's own place.
+    /// Where this manifest's view of that name lies. A link has the views of its target too. Without a name, the
+    /// manifest's own place.
     pub fn viewed_as(&self, view: Option<&ViewName>) -> Self {
-        view.map_or_else(|| self.clone(), |name| self.beside(&format!("{STEM}{name}")))
+        let Some(name) = view else { return self.clone() };
+        let beside = |manifest: &Self| manifest.beside(&format!("{STEM}{name}"));
+        let names = if matches!(self, Self::Path(_)) { self.through_links() } else { Vec::new() };
+        names.iter().map(beside).find(|it| !it.is_shown_absent()).unwrap_or_else(|| beside(self))
     }
 
     /// This manifest or its view, which must exist.

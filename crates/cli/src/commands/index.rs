@@ -43,11 +43,12 @@ pub fn run(args: Args) -> Result<()> {
         .selection
         .of(&args.selection.location(args.corpus.as_ref())?)
         .staged_by_default_in(default_staging_root());
+    let is_named = args.manifest.is_some();
     let place = args.manifest.unwrap_or_else(|| ManifestPlace::Path(corpus.default_manifest_path()));
     let view = corpus.view.as_ref().map(|name| args.lists.open().map(|lists| (name, lists))).transpose()?;
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
-    let manifest = publishing::index_at(&place, &corpus, &options)?;
+    let (manifest, former) = publishing::index_at(&place, &corpus, &options)?;
     // A manifest is of use without its takedowns being read here, and a launch says what is wrong with them.
     if let Some(takedowns) = Takedowns::read(&place).ok().filter(|it| !it.is_empty()) {
         if let Err(error) = takedowns.carry_over_to(&manifest) {
@@ -68,6 +69,12 @@ pub fn run(args: Args) -> Result<()> {
     )?;
     if let Some(split) = describe_validation(sizes) {
         writeln!(stdout(), "{split}")?;
+    }
+    if let Some(former) = former.filter(|_| is_named) {
+        writeln!(
+            stdout(),
+            "to go on with a job that began on the former samples, give it --manifest {former}"
+        )?;
     }
     if options.staging.is_some_and(|folder| folder.exists()) {
         writeln!(stdout(), "the staged samples are in {}", corpus.staging_path().display())?;
