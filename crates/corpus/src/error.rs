@@ -12,6 +12,7 @@ use reshuffle_samples::{ReadError, Recovery};
 use crate::{cache::manifest_cache, key::printable};
 
 pub(crate) const DENIED: &str = "was refused with";
+pub(crate) const MAY_EXIST: &str = "so it may exist";
 pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
 pub(crate) const ALLOW_BAD_ROWS: &str = "replace it with a whole copy, leave it out with --exclude, or skip up to N such lines in all with --max-bad-rows N";
 pub(crate) const CORRECT_TOKEN_BYTES: &str = "correct --token-bytes, or leave it out with --exclude";
@@ -112,6 +113,11 @@ impl CorpusError {
     /// Whether it is waited out only because the keys may be renewed.
     pub fn awaits_other_keys(&self) -> bool {
         matches!(self, Self::Unavailable { cause, .. } if cause.contains(DENIED))
+    }
+
+    /// Whether the keys are denied all that may lie beside a manifest, and nothing shows that anything does.
+    pub fn leaves_open_whether_it_exists(&self) -> bool {
+        matches!(self, Self::Unavailable { cause, .. } if cause.contains(MAY_EXIST))
     }
 
     /// Adds a sentence of advice to an error that is waited out.

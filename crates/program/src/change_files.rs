@@ -4,20 +4,30 @@
 //!
 //! [Takedowns](crate::takedowns) are a second series of such files, with other names and numbers of their own.
 
-use std::mem;
+use std::{collections::BTreeMap, ops::Deref};
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::CorpusError;
+use reshuffle_corpus::{CorpusError, Patience, Stamp};
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::record::JobName;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::pinning::ManifestPlace;
+use crate::{pinning::ManifestPlace, side_files};
 
 /// Where files cannot be listed, so many numbers after the last are tried.
 const LONGEST_GAP_SOUGHT: usize = 8;
 /// What an operator leaves in place of a file that is no longer wanted.
 const PLACEHOLDER: &[u8] = b"{}";
+/// A writer of either series tries the store on this file.
+const TRIAL: &str = "made-taken-0";
+
+/// Nothing was written, since the store of this manifest could let two writers have one number.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the store of {0} cannot write a file only if it is new, so two takedowns or changes could overwrite each other; \
+     move the manifest, with the files beside it, to one with conditional writes or hard links"
+)]
+pub struct CouldOverwrite(String);
 
 #[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,8 +37,8 @@ pub struct Entry {
 }
 
 impl Kind for Entry {
-    const STEM: &str = "change-";
-    const WITNESS_STEM: &str = "made-";
+    const STEM: &str = side_files::CHANGE;
+    const WITNESS_STEM: &str = side_files::WITNESS;
     const SERIES: &str = "the changes of this manifest's jobs";
     const CONTENT: &str = "a job's changes of its corpus";
     const IF_LOST: &str =
@@ -73,140 +83,187 @@ fn head_of(fields: &[u8]) -> String {
     format!(r#"{{"checksum":"{}","#, &blake3::hash(fields).to_hex()[..16])
 }
 
+/// One series, beside each name on the way to a manifest, since a link may be pointed at another copy. Those beside the
+/// manifest itself come last.
+pub struct Series<E = Entry> {
+    given: Vec<ManifestPlace>,
+    patience: Patience,
+    names: Vec<ChangeFiles<E>>,
+    /// How often what the files hold has been seen to change.
+    version: u64,
+}
+
+impl<E: Kind> Series<E> {
+    /// Reads nothing yet. There may be several names of the manifest that do not lead to each other.
+    pub fn beside(given: Vec<ManifestPlace>, patience: Patience) -> Self {
+        Self { given, patience, names: Vec::new(), version: 0 }
+    }
+
+    /// If it succeeds, this has all that was written before it began. It reads only the files that have changed.
+    pub fn catch_up(&mut self) -> Result<(), CorpusError> {
+        let names =
+            self.given.iter().map(ManifestPlace::through_links).collect::<Result<Vec<_>, _>>()?.concat();
+        if !names.iter().map(ToString::to_string).eq(self.names.iter().map(|it| it.manifest.to_string())) {
+            self.version += u64::from(!self.names.is_empty());
+            self.names = Vec::from_iter(names.into_iter().map(|it| ChangeFiles::beside(it, self.patience)));
+        }
+        let surveys = self.names.iter().map(ChangeFiles::survey).collect::<Result<Vec<_>, _>>()?;
+        self.given.iter().try_for_each(|it| it.confirm(self.patience))?;
+        self.names.iter_mut().zip(surveys).try_for_each(|(files, it)| files.take_in(&it, &mut self.version))
+    }
+
+    /// Changes whenever [`Self::catch_up`] finds that the files hold something else.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn at(&mut self, name: usize) -> &mut ChangeFiles<E> {
+        &mut self.names[name]
+    }
+}
+
+impl<E> Deref for Series<E> {
+    type Target = [ChangeFiles<E>];
+
+    fn deref(&self) -> &Self::Target {
+        &self.names
+    }
+}
+
 /// The files beside one name of a manifest.
 pub struct ChangeFiles<E = Entry> {
-    manifest: ManifestPlace,
-    /// One for each file that has been read. A placeholder has none.
-    entries: Vec<Option<E>>,
-    /// By all calls of [`Self::catch_up`], also those that it has read again since.
-    pub files_read: u64,
+    pub manifest: ManifestPlace,
+    patience: Patience,
+    /// The version of each file that has been read, and what it holds. A placeholder holds nothing.
+    files: Vec<(Option<Stamp>, Option<E>)>,
+    /// A look has come to the end of the series, so no gap lay before that.
+    has_seen_the_end: bool,
+    has_tried_the_store: bool,
+}
+
+/// What the store says of the files, before any is read.
+struct Survey {
+    versions: BTreeMap<usize, Stamp>,
+    /// The highest number that a file or a witness has.
+    highest: usize,
 }
 
 impl<E: Kind> ChangeFiles<E> {
-    pub fn beside(manifest: ManifestPlace) -> Self {
-        Self { manifest, entries: Vec::new(), files_read: 0 }
+    fn beside(manifest: ManifestPlace, patience: Patience) -> Self {
+        Self { manifest, patience, files: Vec::new(), has_seen_the_end: false, has_tried_the_store: false }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (ManifestPlace, &E)> {
-        (1..).zip(&self.entries).filter_map(|(number, entry)| Some((self.file(number), entry.as_ref()?)))
+        (1..).zip(&self.files).filter_map(|(number, file)| Some((self.file(number), file.1.as_ref()?)))
     }
 
-    /// Reads the files that have been written since the last call.
-    pub fn catch_up(&mut self) -> Result<(), CorpusError> {
-        // Listed first, so that a file which is written meanwhile does not look like one after a gap.
-        let listed = self.manifest.numbers_beside(E::STEM)?;
-        let attested = self.manifest.numbers_beside(E::WITNESS_STEM)?;
-        if !self.are_all_still_there(listed.as_deref())? {
-            self.put_back();
-        }
-        let mut highest = listed.iter().chain(&attested).flatten().copied().max();
+    /// A listing may lag, so the next file and its witness are asked for by name too.
+    fn survey(&self) -> Result<Survey, CorpusError> {
+        let listed = self.list(E::STEM)?;
+        let (may_list, mut versions) = (listed.is_some(), listed.unwrap_or_default());
+        let last_of = |versions: &BTreeMap<usize, Stamp>| versions.keys().next_back().copied().unwrap_or(0);
+        let mut end = if may_list { last_of(&versions) } else { self.files.len() };
+        let (mut first, mut is_settled) = (if may_list { end + 1 } else { 1 }, self.has_seen_the_end);
         loop {
-            while let Some(entry) = self.read(self.entries.len() + 1)? {
-                self.entries.push(entry);
-                self.files_read += 1;
+            let numbers = first..=end + 1 + if may_list || is_settled { 0 } else { LONGEST_GAP_SOUGHT };
+            let mut names = Vec::from_iter(numbers.clone().map(|it| format!("{}{it}", E::STEM)));
+            names.push(format!("{}{}", E::WITNESS_STEM, end + 1));
+            let mut answers = self.manifest.look(&names, self.patience)?;
+            let is_attested = answers.pop().flatten().is_some();
+            versions.extend(numbers.zip(answers).filter_map(|(number, it)| Some((number, it?))));
+            if last_of(&versions) == end {
+                let witnesses = if may_list && !is_settled { self.list(E::WITNESS_STEM)? } else { None };
+                let highest = witnesses.map_or(0, |it| last_of(&it)).max(end + usize::from(is_attested));
+                return Ok(Survey { versions, highest });
             }
-            let next = self.entries.len() + 1;
-            if let Some(later) = highest.filter(|&it| it >= next) {
-                return Err(CorpusError::unusable(
-                    self.file(next).to_string(),
-                    format!("is missing, though {} go up to {}{later}", E::SERIES, E::STEM),
-                    E::IF_LOST,
-                ));
-            }
-            highest = if listed.is_some() { None } else { self.first_after(next)? };
-            if highest.is_none() {
-                return Ok(());
-            }
+            end = last_of(&versions);
+            (first, is_settled) = (end + 1, false);
         }
     }
 
-    /// Tries to write the next file. Another job may take that number first.
-    pub fn append(&mut self, entry: &E) -> Result<()> {
-        let number = self.entries.len() + 1;
-        let file = self.file(number);
-        ensure!(
-            number > 1 || self.manifest.read()?.is_some(),
-            "there is no manifest at {}; mount it, or correct the master's --manifest",
-            self.manifest
-        );
-        file.create(&mut &encode(entry)[..]).with_context(|| format!("cannot write {file}"))?;
-        let written = self.read(number)?;
-        ensure!(written.is_some(), "{file} is not there, though it was just written");
-        self.entries.extend(written);
+    fn list(&self, stem: &str) -> Result<Option<BTreeMap<usize, Stamp>>, CorpusError> {
+        let numbered = |(ending, version): (String, Stamp)| {
+            ending.parse().ok().filter(|it: &usize| it.to_string() == ending).map(|number| (number, version))
+        };
+        Ok(self.manifest.list(stem, self.patience)?.map(|it| it.into_iter().filter_map(numbered).collect()))
+    }
+
+    /// Writes back, as far as it can, the files that have gone since they were read.
+    fn take_in(&mut self, survey: &Survey, version: &mut u64) -> Result<(), CorpusError> {
+        self.has_seen_the_end = false;
+        for number in 1..=survey.highest.max(self.files.len()) {
+            let (stamp, known) = (survey.versions.get(&number), self.files.get(number - 1));
+            if stamp
+                .is_some_and(|it| !it.version.is_empty() && known.is_some_and(|own| own.0.as_ref() == stamp))
+            {
+                continue;
+            }
+            if let Some((_, entry)) = known.filter(|_| stamp.is_none()) {
+                _ = self.file(number).create(&entry.as_ref().map_or(PLACEHOLDER.into(), encode));
+            }
+            match (self.read(number)?, self.files.get_mut(number - 1)) {
+                (Some(entry), Some(known)) => {
+                    *version += u64::from(known.1 != entry);
+                    *known = (stamp.cloned(), entry);
+                }
+                (Some(entry), None) => {
+                    *version += 1;
+                    self.files.push((stamp.cloned(), entry));
+                }
+                (None, _) if number <= survey.highest => {
+                    let problem =
+                        format!("is missing, though {} go up to {}{}", E::SERIES, E::STEM, survey.highest);
+                    return Err(CorpusError::unusable(self.file(number).to_string(), problem, E::IF_LOST));
+                }
+                (None, _) => {
+                    *version += 1;
+                    self.files.truncate(number - 1);
+                    break;
+                }
+            }
+        }
+        self.has_seen_the_end = true;
         Ok(())
     }
 
-    pub fn next_number(&self) -> usize {
-        self.entries.len() + 1
+    /// Tries to write the next file. Another writer may take that number first.
+    pub fn append(&mut self, entry: &E) -> Result<()> {
+        self.try_the_store()?;
+        let number = self.files.len() + 1;
+        let file = self.file(number);
+        file.create(&encode(entry)).with_context(|| format!("cannot write {file}"))?;
+        let written =
+            self.read(number)?.with_context(|| format!("{file} is not there, though it was just written"))?;
+        self.files.push((None, written));
+        Ok(())
     }
 
-    pub fn next_file(&self) -> ManifestPlace {
-        self.file(self.next_number())
-    }
-
-    pub fn next_witness(&self) -> ManifestPlace {
-        self.witness(self.next_number())
-    }
-
-    /// Whether the store lets only one of two writers have a number. In a folder, this also makes the files that have been
-    /// read durable, whose writers may have been killed before they could.
-    pub fn takes_each_number_once(&self) -> Result<bool> {
-        let trial = self.witness(0);
-        trial.is_written_only_once(PLACEHOLDER).with_context(|| format!("cannot write {trial}"))
+    /// Fails unless the store lets only one of two writers have a number. In a folder, this also makes the files that have
+    /// been read durable, whose writers may have been killed before they could.
+    pub fn try_the_store(&mut self) -> Result<()> {
+        let trial = self.manifest.beside(TRIAL);
+        self.has_tried_the_store = self.has_tried_the_store
+            || trial.is_written_only_once(PLACEHOLDER).with_context(|| format!("cannot write {trial}"))?;
+        ensure!(self.has_tried_the_store, CouldOverwrite(self.manifest.to_string()));
+        Ok(())
     }
 
     /// Notes that there are as many files as have been read. It first writes the witnesses of writers that were killed,
     /// since a reader that may see only witnesses looks no further than the first that is missing.
     pub fn attest(&self) -> Result<()> {
-        let mut attested = self.entries.len();
-        while attested > 0 && !self.is_attested(attested)? {
+        let name = |number| format!("{}{number}", E::WITNESS_STEM);
+        let mut attested = self.files.len();
+        while attested > 0 && self.manifest.look(&[name(attested)], self.patience)?[0].is_none() {
             attested -= 1;
         }
-        (attested + 1..=self.entries.len()).map(|number| self.witness(number)).try_for_each(|witness| {
-            witness.create(&mut &PLACEHOLDER[..]).with_context(|| format!("cannot write {witness}"))
+        (attested + 1..=self.files.len()).map(|it| self.manifest.beside(&name(it))).try_for_each(|witness| {
+            witness.create(PLACEHOLDER).with_context(|| format!("cannot write {witness}"))
         })
-    }
-
-    /// Writes the files that have gone since they were read, as far as it can, and forgets them all.
-    fn put_back(&mut self) {
-        for (number, entry) in (1..).zip(mem::take(&mut self.entries)) {
-            if matches!(self.read(number), Ok(None)) {
-                _ = self.file(number).create(&mut &entry.map_or(PLACEHOLDER.into(), |it| encode(&it))[..]);
-            }
-        }
-    }
-
-    pub fn is_attested(&self, number: usize) -> Result<bool, CorpusError> {
-        is_served(&self.witness(number))
-    }
-
-    fn witness(&self, number: usize) -> ManifestPlace {
-        self.manifest.beside(&format!("{}{number}", E::WITNESS_STEM))
-    }
-
-    fn are_all_still_there(&self, listed: Option<&[usize]>) -> Result<bool, CorpusError> {
-        let Some(last) = self.entries.last() else { return Ok(true) };
-        let count = self.entries.len();
-        Ok(listed.is_none_or(|numbers| numbers.iter().filter(|it| (1..=count).contains(it)).count() == count)
-            && self.read(count)?.as_ref() == Some(last))
-    }
-
-    /// A number that shows that this one is not the end.
-    fn first_after(&self, missing: usize) -> Result<Option<usize>, CorpusError> {
-        if self.is_attested(missing)? {
-            return Ok(Some(missing));
-        }
-        for number in missing + 1..=missing + LONGEST_GAP_SOUGHT {
-            if is_served(&self.file(number))? {
-                return Ok(Some(number));
-            }
-        }
-        Ok(None)
     }
 
     #[allow(clippy::option_option, reason = "a file may be missing, or a placeholder")]
     fn read(&self, number: usize) -> Result<Option<Option<E>>, CorpusError> {
-        let Some(bytes) = self.manifest.read_beside(&format!("{}{number}", E::STEM))? else {
+        let Some(bytes) = self.manifest.read_beside(&format!("{}{number}", E::STEM), self.patience)? else {
             return Ok(None);
         };
         if bytes.trim_ascii() == PLACEHOLDER {
@@ -224,13 +281,6 @@ impl<E: Kind> ChangeFiles<E> {
 
     fn file(&self, number: usize) -> ManifestPlace {
         self.manifest.beside(&format!("{}{number}", E::STEM))
-    }
-}
-
-fn is_served(file: &ManifestPlace) -> Result<bool, CorpusError> {
-    match file.read() {
-        Err(error) if error.is_denied() => Ok(false),
-        outcome => outcome.map(|bytes| bytes.is_some()),
     }
 }
 

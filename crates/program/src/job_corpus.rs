@@ -1,6 +1,6 @@
 //! A job's corpus with the sources that were added to it since it began.
 
-use std::{collections::BTreeSet, fs::File, path::PathBuf};
+use std::{collections::BTreeSet, fs::File, io, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{
@@ -11,7 +11,7 @@ use reshuffle_plan::{JobSpec, Label, SampleId, grid::Addition};
 use reshuffle_vetting::Verdicts;
 use reshuffle_wire::status::CorpusPaths;
 
-use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace};
+use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace, side_files::ADDED};
 
 pub struct JobManifests {
     /// The one that the job began with.
@@ -114,7 +114,7 @@ impl JobManifests {
 
     /// Keeps the manifests of the added sources, and that of one `more`, beside this copy of the first.
     pub fn keep_beside(&self, first: &ManifestPlace, more: Option<&Manifest>) -> Result<()> {
-        let home = first.through_links().pop().expect("a manifest has a place");
+        let home = first.home()?;
         for added in self.added.iter().map(|it| &it.manifest).chain(more) {
             let place = home.beside(&suffix(added.digest()));
             if place.open_existing().is_err() {
@@ -123,7 +123,7 @@ impl JobManifests {
                     "this machine does not have the job's manifest at {first}; use one that does"
                 );
                 place
-                    .create(&mut File::open(added.path())?)
+                    .create_with(|file| io::copy(&mut File::open(added.path())?, file).map(drop))
                     .with_context(|| format!("cannot write {place}"))?;
                 place.open_existing()?;
             }
@@ -155,10 +155,8 @@ impl JobManifests {
         addition: &Addition,
     ) -> Result<Option<Manifest>, CorpusError> {
         let cached = CorpusSpec::from_args(&addition.flags).map(|it| cached_path(&it, addition.digest));
-        let kept = firsts
-            .iter()
-            .flat_map(ManifestPlace::through_links)
-            .map(|it| it.beside(&suffix(addition.digest)));
+        let names = firsts.iter().map(ManifestPlace::through_links).collect::<Result<Vec<_>, _>>()?.concat();
+        let kept = names.into_iter().map(|it| it.beside(&suffix(addition.digest)));
         for place in cached.map(ManifestPlace::Path).into_iter().chain(kept) {
             match place.open_privately() {
                 Ok(manifest) if manifest.digest() == addition.digest => return Ok(Some(manifest)),
@@ -185,8 +183,9 @@ impl JobManifests {
     }
 
     fn places_of(&self, digest: [u8; 32]) -> impl Iterator<Item = ManifestPlace> {
-        let firsts =
-            [self.own_place()].into_iter().chain(self.pinned.iter().flat_map(ManifestPlace::through_links));
+        let firsts = [self.own_place()]
+            .into_iter()
+            .chain(self.pinned.iter().flat_map(ManifestPlace::through_links).flatten());
         firsts.map(move |first| first.beside(&suffix(digest)))
     }
 
@@ -324,5 +323,5 @@ fn cached_path(corpus: &CorpusSpec, digest: [u8; 32]) -> PathBuf {
 }
 
 fn suffix(digest: [u8; 32]) -> String {
-    format!("added-{:016x}", u64::from_be_bytes(digest.as_chunks().0[0]))
+    format!("{ADDED}{:016x}", u64::from_be_bytes(digest.as_chunks().0[0]))
 }

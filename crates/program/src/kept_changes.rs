@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{CorpusError, Manifest};
+use reshuffle_corpus::{CorpusError, Manifest, Patience};
 use reshuffle_master::identity::{self, Job};
 use reshuffle_plan::{JobSpec, SchemeKind};
 use reshuffle_wire::{
@@ -20,7 +20,7 @@ use reshuffle_wire::{
 };
 
 use crate::{
-    change_files::{ChangeFiles, Entry},
+    change_files::{ChangeFiles, Entry, Series},
     flags::JobFlags,
     indexing::outlasting_outages,
     pinning::ManifestPlace,
@@ -41,8 +41,7 @@ pub const TO_FIND_THE_MANIFEST: &str = "give as --manifest the job's own, where 
     keeps one that it replaces there, with a suffix), or none if it never had one";
 
 pub struct KeptChanges {
-    /// Beside each link on the way to the manifest, since it may be pointed at another copy, and last beside the manifest itself.
-    places: Vec<ChangeFiles>,
+    places: Series,
 }
 
 /// The settings, with their changes, of the jobs that a launch may turn out to continue.
@@ -91,7 +90,7 @@ impl ChangedJobs {
 impl KeptChanges {
     /// Reads nothing yet.
     pub fn beside(manifest: &ManifestPlace) -> Self {
-        Self { places: manifest.through_links().into_iter().map(ChangeFiles::beside).collect() }
+        Self { places: Series::beside(vec![manifest.clone()], Patience::Waits) }
     }
 
     pub fn read(manifest: &ManifestPlace, job: Option<&JobName>) -> Result<ChangedJobs, CorpusError> {
@@ -189,19 +188,17 @@ impl KeptChanges {
             let Some(settings) = spec.changes_beyond(kept.as_ref()) else {
                 return self.places[place].attest();
             };
-            self.places[place].append(&Entry { job: name.cloned(), settings })?;
+            self.places.at(place).append(&Entry { job: name.cloned(), settings })?;
         }
     }
 
     fn catch_up(&mut self) -> Result<(), CorpusError> {
-        self.places.iter_mut().try_for_each(ChangeFiles::catch_up)
+        self.places.catch_up()
     }
 
     fn append(&mut self, name: Option<&JobName>, settings: JobSpec) -> Result<()> {
-        self.places
-            .last_mut()
-            .expect("a manifest has a place")
-            .append(&Entry { job: name.cloned(), settings })
+        let home = self.places.len() - 1;
+        self.places.at(home).append(&Entry { job: name.cloned(), settings })
     }
 
     fn entries(&self) -> impl Iterator<Item = (ManifestPlace, &Entry)> {

@@ -6,13 +6,12 @@
 use std::{thread, time::Duration};
 
 use anyhow::{Context, Result};
+use reshuffle_corpus::Patience;
 use reshuffle_plan::{Epoch, JobId, JobSpec};
 use reshuffle_wire::record::JobName;
 
-use crate::{kept_changes::filed_as, pinning::ManifestPlace};
+use crate::{kept_changes::filed_as, pinning::ManifestPlace, side_files::REACHED};
 
-/// The start of every note's extension.
-const STEM: &str = "reached-";
 /// A read may meet a write.
 const READS: usize = 4;
 const BETWEEN_READS: Duration = Duration::from_millis(30);
@@ -35,7 +34,7 @@ impl Reached {
     pub fn of_order(manifest: &ManifestPlace, job: Option<&JobName>, order: JobId) -> Self {
         let name = filed_as(job).map_or("", JobName::as_str);
         let id = blake3::Hasher::new().update(&order.0).update(name.as_bytes()).finalize();
-        let extension = format!("{STEM}{:.16}", id.to_hex());
+        let extension = format!("{REACHED}{:.16}", id.to_hex());
         Self { manifest: manifest.clone(), of_the_job: extension.clone(), extension }
     }
 
@@ -60,14 +59,21 @@ impl Reached {
 
     /// Whether the job has noted any epoch there, or beside a manifest that was moved there with its files.
     pub fn exists(&self) -> Result<bool> {
-        let mut places = self.manifest.through_links().into_iter();
-        places.try_fold(false, |found, it| Ok(found || it.read_beside(&self.extension)?.is_some()))
+        let mut places = self.manifest.through_links()?.into_iter();
+        places.try_fold(false, |found, it| {
+            Ok(found || it.read_beside(&self.extension, Patience::Waits)?.is_some())
+        })
     }
 
     /// Whether a listing shows the note of any job beside this manifest. A note's draft has a further extension.
     pub fn is_any_beside(manifest: &ManifestPlace) -> Result<bool> {
-        manifest.through_links().iter().try_fold(false, |found, it| {
-            Ok(found || it.endings_beside(STEM)?.iter().flatten().any(|ending| !ending.contains('.')))
+        manifest.through_links()?.iter().try_fold(false, |found, it| {
+            Ok(found
+                || it
+                    .list(REACHED, Patience::Waits)?
+                    .iter()
+                    .flatten()
+                    .any(|(ending, _)| !ending.contains('.')))
         })
     }
 
@@ -76,7 +82,7 @@ impl Reached {
         let mut notes = vec![self.clone(), self.away_from_home(), self.of_other_orders()];
         notes.extend((self.extension != self.of_the_job).then(|| self.named(self.of_the_job.clone())));
         let mut most = 0;
-        for place in self.manifest.through_links() {
+        for place in self.manifest.through_links()? {
             for note in &notes {
                 most = most.max(note.read_at(&place)?.unwrap_or(0));
             }
@@ -86,7 +92,9 @@ impl Reached {
 
     fn read_at(&self, manifest: &ManifestPlace) -> Result<Option<Epoch>> {
         let read = || {
-            let Some(bytes) = manifest.read_beside(&self.extension)? else { return Ok(None) };
+            let Some(bytes) = manifest.read_beside(&self.extension, Patience::Waits)? else {
+                return Ok(None);
+            };
             serde_json::from_slice(&bytes).map(Some).ok().with_context(|| {
                 let file = manifest.beside(&self.extension);
                 format!("{file} is damaged; write into it the number of the epoch after the job's highest")
@@ -105,7 +113,7 @@ impl Reached {
             true => Ok(()),
             false => manifest.beside(&self.extension).replace(format!("{epoch}\n").as_bytes()),
         };
-        let mut places = self.manifest.through_links();
+        let mut places = self.manifest.through_links()?;
         let last = places.pop().expect("a manifest has a place");
         places.iter().for_each(|link| _ = raise(link));
         raise(&last)

@@ -4,19 +4,20 @@
 use std::{collections::HashSet, env, path::Path, slice};
 
 use anyhow::{Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Takedown, TakenSamples, quoted};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, quoted};
 use reshuffle_plan::{
     JobSpec, SampleId,
     grid::{Addition, SampleSet, TakenDrops},
 };
 
 use crate::{
-    change_files::{ChangeFiles, Kind},
+    change_files::{ChangeFiles, CouldOverwrite, Kind, Series},
     indexing::outlasting_outages,
     job_corpus::JobManifests,
     kept_changes::is_read_only,
     logging,
     pinning::ManifestPlace,
+    side_files,
     takedowns_found::{find_all, note_all, place_of_former},
 };
 
@@ -33,7 +34,7 @@ pub const NONE_VARIABLE: &str = "RESHUFFLE_NO_TAKEDOWNS";
 pub const BEYOND_THE_CAP: &str = "leave the samples out of a view, with `reshuffle index --block FILE --view NAME`, and begin jobs on that";
 
 impl Kind for Takedown {
-    const STEM: &str = "takedown-";
+    const STEM: &str = side_files::TAKEDOWN;
     /// Keys that may read only the change files and their witnesses see these too, and so learn what they miss.
     const WITNESS_STEM: &str = "made-taken-";
     const SERIES: &str = "this manifest's takedowns";
@@ -56,15 +57,16 @@ pub struct Takedowns {
     manifest: ManifestPlace,
     /// Where any links lead.
     home: ManifestPlace,
-    /// Beside each link on the way to the manifest, since it may be pointed at another, and last beside the manifest itself.
-    places: Vec<ChangeFiles<Takedown>>,
-    /// The last reading was denied the next file, and a listing showed that it does not exist.
-    goes_by_a_listing: bool,
+    places: Series<Takedown>,
 }
 
 impl Takedowns {
-    /// Reads nothing yet.
+    /// Reads nothing yet, and never waits for a store that is down.
     pub fn beside(manifest: &ManifestPlace) -> Self {
+        Self::with(manifest, Patience::Reports)
+    }
+
+    fn with(manifest: &ManifestPlace, patience: Patience) -> Self {
         // A private job works on a copy, and has such a link to the manifest that it was given.
         let original = match manifest.beside("original") {
             ManifestPlace::Path(link) => {
@@ -72,11 +74,9 @@ impl Takedowns {
             }
             ManifestPlace::Url(_) => None,
         };
-        let names = original.iter().chain([manifest]).flat_map(ManifestPlace::through_links);
-        let places = names.map(ChangeFiles::beside).collect();
+        let places = Series::beside(original.iter().chain([manifest]).cloned().collect(), patience);
         let manifest = original.unwrap_or_else(|| manifest.clone());
-        let home = manifest.through_links().pop().expect("a manifest has a place");
-        Self { manifest, home, places, goes_by_a_listing: false }
+        Self { home: manifest.clone(), manifest, places }
     }
 
     /// The `--manifest` that the user has given.
@@ -85,60 +85,34 @@ impl Takedowns {
     }
 
     pub fn read(manifest: &ManifestPlace) -> Result<Self, CorpusError> {
-        let mut takedowns = Self::beside(manifest);
+        let mut takedowns = Self::with(manifest, Patience::Waits);
         takedowns.catch_up().map(|()| takedowns)
     }
 
-    /// Reads the files that have been written since the last call. Keys that are denied them go on only if a listing
-    /// shows that there is no other, or if the user has said that there is none.
+    /// If it succeeds, this has every takedown that was written before it began. Keys that cannot tell whether there
+    /// is any go on only if the user has said that there is none.
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
-        self.goes_by_a_listing = false;
-        let denial = match self.places.iter_mut().try_for_each(ChangeFiles::catch_up) {
-            Err(error) if error.awaits_other_keys() => error,
-            outcome => return outcome,
-        };
-        let files = self.places.last().expect("a manifest has a place");
-        let is_attested = files.is_attested(files.next_number())?;
-        match if is_attested { Some(true) } else { is_listed_among_takedowns(&self.home, files.next_number())? } {
-            Some(true) => Err(CorpusError::unusable(
-                files.next_file().to_string(),
-                "is a takedown that these keys may not read",
-                "let these keys read all files whose names begin with the manifest's",
-            )),
-            Some(false) => {
-                self.goes_by_a_listing = true;
-                Ok(())
+        match self.places.catch_up() {
+            Err(error) if error.leaves_open_whether_it_exists() && self.is_empty() => {
+                if !are_said_to_be_none() {
+                    return Err(error.followed_by(&format!(
+                        "If no sample is taken down from this manifest, nor will be, you may set {NONE_VARIABLE}=1 instead"
+                    )));
+                }
             }
-            None if !self.is_empty() => Err(denial),
-            None if are_said_to_be_none() => Ok(()),
-            None => Err(denial.followed_by(&format!(
-                "If no sample is taken down from this manifest, nor will be, you may set {NONE_VARIABLE}=1 instead"
-            ))),
+            outcome => outcome?,
         }
-    }
-
-    /// The number that the next takedown will have, if these keys can learn of that only from a listing.
-    pub fn next_number_to_list(&self) -> Option<usize> {
-        self.places.last().map(ChangeFiles::next_number).filter(|_| self.goes_by_a_listing)
+        self.home = self.manifest.home()?;
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
         self.all().is_empty()
     }
 
-    /// Rises whenever a file is read.
+    /// Changes whenever the takedowns do.
     pub fn version(&self) -> u64 {
-        self.places.iter().map(|it| it.files_read).sum()
-    }
-
-    /// The files that the next takedown will write. Until one of them exists, there is none that has not been read.
-    pub fn next_files(&self) -> Vec<ManifestPlace> {
-        self.places.iter().map(ChangeFiles::next_file).collect()
-    }
-
-    /// The witnesses of [`Self::next_files`].
-    pub fn next_witnesses(&self) -> Vec<ManifestPlace> {
-        self.places.iter().map(ChangeFiles::next_witness).collect()
+        self.places.version()
     }
 
     /// As [`Self::drops`], if that needs no manifest: all were made on the one with this digest.
@@ -269,7 +243,7 @@ impl Takedowns {
 
     /// Returns how many of these samples of the `whole` manifest were not taken down yet, once the files durably have all.
     pub fn add(&mut self, whole: &Manifest, samples: &SampleSet) -> Result<usize> {
-        self.catch_up()?;
+        self.places.catch_up()?;
         let links = self.places.len() - 1;
         let new = self.add_at(links, whole, samples)?;
         for link in 0..links {
@@ -292,17 +266,12 @@ impl Takedowns {
 
     /// Each turn that does not end it has lost a number to another takedown.
     fn add_at(&mut self, place: usize, whole: &Manifest, samples: &SampleSet) -> Result<usize> {
-        let (files, mut draft, mut written) = (&mut self.places[place], None::<Takedown>, 0);
+        let (files, mut draft, mut written) = (self.places.at(place), None::<Takedown>, 0);
         let mut earlier = Vec::new();
-        files.catch_up()?;
-        ensure!(
-            files.takes_each_number_once()?,
-            Refused(format!(
-                "the store of {} cannot write a file only if it is new, so two takedowns could overwrite each \
-                 other; move the manifest, with the files beside it, to one with conditional writes or hard links",
-                self.manifest
-            ))
-        );
+        files.try_the_store().map_err(|error| match error.is::<CouldOverwrite>() {
+            true => Refused(error.to_string()).into(),
+            false => error,
+        })?;
         loop {
             let unseen = Vec::from_iter(files.entries().skip(earlier.len()).map(|it| it.1));
             earlier.extend(find_all(&unseen, whole, &self.home)?.into_iter().map(|it| it.samples));
@@ -334,16 +303,6 @@ impl Takedowns {
 
 pub fn are_said_to_be_none() -> bool {
     env::var_os(NONE_VARIABLE).is_some_and(|it| it == "1")
-}
-
-/// Whether a listing shows a takedown with this number or a later one. `None` if the keys may not list.
-pub fn is_listed_among_takedowns(
-    manifest: &ManifestPlace,
-    number: usize,
-) -> Result<Option<bool>, CorpusError> {
-    let Some(files) = manifest.numbers_beside(Takedown::STEM)? else { return Ok(None) };
-    let witnesses = manifest.numbers_beside(Takedown::WITNESS_STEM)?;
-    Ok(Some(files.into_iter().chain(witnesses.into_iter().flatten()).any(|it| it >= number)))
 }
 
 fn check_the_cap(keys: usize, earlier: &[SampleSet], new: &SampleSet) -> Result<(), Refused> {

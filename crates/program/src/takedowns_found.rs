@@ -2,7 +2,7 @@
 //! pass once, and notes the ids in a file `MANIFEST.found-HASH`. A note that is missing or damaged costs only time.
 
 use anyhow::Result;
-use reshuffle_corpus::{CorpusError, Manifest, Takedown, TakenSamples};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -63,7 +63,7 @@ fn at_hand(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Optio
         return Some(TakenSamples { samples: samples.clone(), ..TakenSamples::default() });
     }
     let name = name_of(takedown, whole);
-    let note: Note = decode(&home.beside(&name).read().ok()??)?;
+    let note: Note = decode(&home.read_beside(&name, Patience::Reports).ok()??)?;
     (note.name == name).then_some(note.found)
 }
 

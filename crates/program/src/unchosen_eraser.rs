@@ -6,11 +6,7 @@ use std::{path::PathBuf, thread, time::Duration};
 use reshuffle_corpus::{CorpusError, Erasure, Manifest};
 use reshuffle_plan::grid::SampleSet;
 
-use crate::{
-    eraser::staging_roots,
-    pinning::{Lookout, ManifestPlace},
-    takedowns::Takedowns,
-};
+use crate::{eraser::staging_roots, pinning::ManifestPlace, takedowns::Takedowns};
 
 const IN_A_FOLDER_EVERY: Duration = Duration::from_secs(1);
 /// Every sender of a job asks the store.
@@ -20,14 +16,11 @@ pub fn start(place: ManifestPlace, view: Manifest, staging_root: Option<PathBuf>
     let (roots, span) = (staging_roots(staging_root), tracing::Span::current());
     let pause = if matches!(place, ManifestPlace::Path(_)) { IN_A_FOLDER_EVERY } else { IN_A_STORE_EVERY };
     reshuffle_threads::spawn(move || {
-        let (_span, mut lookout, mut takedowns) =
-            (span.enter(), Lookout::default(), Takedowns::beside(&place));
+        let (_span, mut takedowns) = (span.enter(), Takedowns::beside(&place));
         let (mut erasure, mut located, mut logged) = (Erasure::default(), 0, None);
         loop {
             // It is the master that must be able to read them, and that says if it cannot.
-            if lookout.finds_any(&takedowns.next_files()).unwrap_or(false) {
-                _ = takedowns.catch_up();
-            }
+            _ = takedowns.catch_up();
             let mut error = None;
             if located != takedowns.version() {
                 error = locate(&takedowns, &view, &mut erasure).err();

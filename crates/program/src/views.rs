@@ -5,12 +5,10 @@
 
 use std::{fmt, iter, str::FromStr};
 
-use reshuffle_corpus::{CorpusError, Manifest, Selection};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Selection};
 use reshuffle_plan::Membership;
 
-use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace};
-
-const STEM: &str = "view-";
+use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace, side_files::VIEW};
 
 /// The value of `--view`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,9 +41,10 @@ impl ManifestPlace {
     /// manifest's own place.
     pub fn viewed_as(&self, view: Option<&ViewName>) -> Self {
         let Some(name) = view else { return self.clone() };
-        let beside = |manifest: &Self| manifest.beside(&format!("{STEM}{name}"));
-        let names = if matches!(self, Self::Path(_)) { self.through_links() } else { Vec::new() };
-        names.iter().map(beside).find(|it| !it.is_shown_absent()).unwrap_or_else(|| beside(self))
+        let beside = |manifest: &Self| manifest.beside(&format!("{VIEW}{name}"));
+        let names =
+            Some(self).filter(|it| matches!(it, Self::Path(_))).and_then(|it| it.through_links().ok());
+        names.iter().flatten().map(beside).find(|it| !it.is_shown_absent()).unwrap_or_else(|| beside(self))
     }
 
     /// This manifest or its view, which must exist.
@@ -85,10 +84,15 @@ impl ManifestPlace {
     pub fn find_beside(&self, digest: [u8; 32]) -> Option<Manifest> {
         let whole = self.open_privately().ok();
         let replaced = self.set_aside_as(digest);
-        let names = iter::once_with(|| self.endings_beside(STEM).ok().flatten().unwrap_or_default());
+        let names = iter::once_with(|| self.names_of_views());
         let others =
-            replaced.into_iter().chain(names.flatten().map(|it| self.beside(&format!("{STEM}{it}"))));
+            replaced.into_iter().chain(names.flatten().map(|it| self.beside(&format!("{VIEW}{it}"))));
         whole.into_iter().chain(others.flat_map(|it| it.open_privately())).find(|it| it.digest() == digest)
+    }
+
+    /// In order, as far as a listing shows them.
+    fn names_of_views(&self) -> Vec<String> {
+        self.list(VIEW, Patience::Waits).ok().flatten().unwrap_or_default().into_keys().collect()
     }
 
     /// Refuses a view where a manifest was asked for, and the reverse. `found` was opened at [`Self::viewed_as`].
@@ -111,8 +115,7 @@ impl ManifestPlace {
     /// The error for a view that is not there. It names those that are.
     pub fn no_view(&self, name: &ViewName) -> CorpusError {
         const MOST_NAMED: usize = 10;
-        let mut others = self.endings_beside(STEM).ok().flatten().unwrap_or_default();
-        others.sort();
+        let mut others = self.names_of_views();
         others.truncate(MOST_NAMED);
         let others =
             if others.is_empty() { String::new() } else { format!(" (it has {})", others.join(", ")) };

@@ -8,12 +8,11 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use reshuffle_corpus::{Format, Manifest, NamedSource, Selection, globs_for_own_files};
+use reshuffle_corpus::{Format, Manifest, NamedSource, Selection};
 use reshuffle_plan::grid::Source;
 use reshuffle_program::{
     corpus::{CorpusSpec, SelectionFlags},
     job_corpus::JobManifests,
-    pinning::ManifestPlace,
 };
 
 pub struct AddedFlags {
@@ -62,9 +61,7 @@ impl AddedFlags {
             selection.window = selection.window.or(of_the_job.window);
         }
 
-        let places = job.pinned().into_iter().flat_map(ManifestPlace::through_links);
-        let own_files =
-            Vec::from_iter(places.flat_map(|it| globs_for_own_files(&given.location, &it.location())));
+        let own_files = job.pinned().map_or(Ok(Vec::new()), |it| it.globs_within(&given.location))?;
         selection.exclude.extend(own_files.clone());
         let globs = [earlier, source.selection(&of_the_job, has, true)].map(|it| [it.exclude, it.validation]);
         let inherited = globs

@@ -273,7 +273,8 @@ fn only(all: &Files, kept: &ByPath) -> Files {
 }
 
 /// The values of `--exclude` that keep a job's manifest, and what is kept beside it, out of a place that holds it.
-pub fn globs_for_own_files(place: &Location, manifest: &Location) -> Vec<String> {
+/// The extensions of those files begin with one of the `stems`.
+pub fn globs_for_own_files(place: &Location, manifest: &Location, stems: &[&str]) -> Vec<String> {
     let in_its_folder = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
     let full = match manifest {
         Location::Folder(path) => in_its_folder(path).map(|it| it.into_os_string().into_encoded_bytes()),
@@ -283,16 +284,10 @@ pub fn globs_for_own_files(place: &Location, manifest: &Location) -> Vec<String>
     let inner = full.zip(root_of(place)).and_then(|(full, root)| {
         Some(globset::escape(&String::from_utf8_lossy(full.strip_prefix(&root[..])?)))
     });
-    let endings = [
-        "",
-        ".lock",
-        ".change-*",
-        ".made-*",
-        ".reached-*",
-        ".added-*",
-        &format!(".{}*", "[0-9a-f]".repeat(16)),
-    ];
-    inner.iter().flat_map(|inner| endings.map(|ending| format!("/{inner}{ending}"))).collect()
+    let hex = "[0-9a-f]".repeat(16);
+    let mut endings = Vec::from_iter(stems.iter().chain(&["draft-", &hex]).map(|stem| format!(".{stem}*")));
+    endings.extend(["".into(), ".lock".into()]);
+    inner.iter().flat_map(|inner| endings.iter().map(move |ending| format!("/{inner}{ending}"))).collect()
 }
 
 /// The full path or URL to which a corpus's paths are relative. It ends in a slash.

@@ -1,16 +1,16 @@
 //! A manifest at a URL, which one machine writes and all read. Each works from a copy in its cache.
 
-use std::{fs, path::PathBuf, thread, time::Duration};
+use std::{collections::BTreeMap, fs, mem, path::PathBuf, thread, time::Duration};
 
 use reshuffle_folder::{create_anew, refuse_planted};
 
 use super::{Manifest, beside};
 use crate::{
     CorpusError, Location, ObjectUrl, Selection, default_manifest_path,
-    error::DENIED,
+    error::{DENIED, MAY_EXIST},
     file_kind::marks,
     progress::ProgressMeter,
-    source::{Content, LoneObject, Patience},
+    source::{Content, File, LoneObject, Patience, Stamp},
 };
 
 const DENIALS_OF_A_MISSING_OBJECT: u32 = 3;
@@ -63,15 +63,31 @@ impl SharedManifest {
         for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
             thread::sleep(attempt * BETWEEN_DENIALS);
             match self.fetch() {
-                Err(error) if error.is_denied() && is_made_up_denied() && !self.is_listed()? => {}
+                Err(error)
+                    if error.is_denied()
+                        && is_made_up_denied()
+                        && self.is_listed(Patience::Waits)? != Some(true) => {}
                 outcome => return outcome,
             }
         }
         Ok(None)
     }
 
-    fn is_listed(&self) -> Result<bool, CorpusError> {
-        Ok(self.endings()?.is_some_and(|endings| endings.iter().any(String::is_empty)))
+    /// `None` if the keys may not list.
+    fn is_listed(&self, patience: Patience) -> Result<Option<bool>, CorpusError> {
+        Ok(self.endings(patience)?.map(|endings| endings.contains_key("")))
+    }
+
+    /// As [`Self::exists`], but a denial is an error to wait out, since keys may be renewed.
+    pub fn is_served(&self, patience: Patience) -> Result<bool, CorpusError> {
+        LoneObject::new(&self.0, patience)?.exists().map_err(|it| self.awaited(it))
+    }
+
+    fn awaited(&self, error: CorpusError) -> CorpusError {
+        match error.is_denied() {
+            true => CorpusError::Unavailable { name: self.0.to_string(), cause: error.to_string() },
+            false => error,
+        }
     }
 
     /// Writes the witness if these keys may. Keys that may neither list nor write depend on it. One that is there is
@@ -82,11 +98,92 @@ impl SharedManifest {
         }
     }
 
+    /// The object whose name has this extension too. It need not be a manifest.
+    pub fn beside(&self, extension: &str) -> Self {
+        Self(self.0.with_extension(extension))
+    }
+
+    /// The first [`Self::MAX_BYTES_BESIDE`] bytes of the object whose name has this extension too. `None` only if it is
+    /// shown to be absent.
+    pub fn read_beside(&self, extension: &str, patience: Patience) -> Result<Option<Vec<u8>>, CorpusError> {
+        let Some(stamp) = self.look_beside(&[extension.into()], patience)?.remove(0) else { return Ok(None) };
+        let (file, mut bytes) = (self.beside(extension), Vec::new());
+        let (object, found) =
+            (LoneObject::new(&file.0, patience)?, File { path: file.0.path().into(), stamp });
+        let copied = object.copy(&found, &mut bytes, &self.path_of_copy(), Self::MAX_BYTES_BESIDE);
+        copied.map(|()| Some(bytes)).map_err(|error| if error.is_denied() { file.withheld() } else { error })
+    }
+
+    /// The version of each object whose name has one of these extensions too. `None` for one that is shown to be absent.
+    ///
+    /// S3 denies a missing object to keys that may not list all of a bucket. So a denied HEAD means that if a listing
+    /// lacks the object. With no listing, the denial must repeat while a made-up name is denied too and this manifest is
+    /// served, and these keys must be able to read a witness beside it.
+    pub fn look_beside(
+        &self,
+        extensions: &[String],
+        patience: Patience,
+    ) -> Result<Vec<Option<Stamp>>, CorpusError> {
+        let (manifest, mut versions) = (LoneObject::new(&self.0, patience)?, vec![None; extensions.len()]);
+        let mut denied = Vec::from_iter(0..extensions.len());
+        for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
+            thread::sleep(attempt * BETWEEN_DENIALS);
+            let mut names = Vec::from_iter(denied.iter().map(|&at| extensions[at].clone()));
+            names.extend(names.first().filter(|_| attempt > 0).map(|it| format!("{it}.none")));
+            let (mut answers, mut denial) = (manifest.find_beside(&names).into_iter(), None);
+            for (at, answer) in mem::take(&mut denied).into_iter().zip(&mut answers) {
+                match answer {
+                    Err(error) if error.is_denied() => {
+                        denial.get_or_insert_with(|| self.beside(&extensions[at]).awaited(error));
+                        denied.push(at);
+                    }
+                    answer => versions[at] = answer?.map(|it| it.stamp),
+                }
+            }
+            let Some(denial) = denial else { return Ok(versions) };
+            match answers.next() {
+                None if self.are_unlisted(denied.iter().map(|&at| &extensions[at]), patience)? => {
+                    return Ok(versions);
+                }
+                None => {}
+                Some(Err(made_up)) if made_up.is_denied() && self.is_served(patience)? => {}
+                Some(_) => return Err(denial),
+            }
+        }
+        if self.sees_beside(&manifest)? {
+            return Ok(versions);
+        }
+        let (file, witness) = (self.beside(&extensions[denied[0]]), self.beside(WITNESS).0);
+        let verdict =
+            if versions.iter().any(Option::is_some) { "though another is served" } else { MAY_EXIST };
+        let cause = format!(
+            "it {DENIED} these keys, and so was {witness}, {verdict}; let them read all whose names begin with the \
+             manifest's. If they already may, create an empty object at {witness}"
+        );
+        Err(CorpusError::Unavailable { name: file.0.to_string(), cause })
+    }
+
+    /// Whether listings show that these denied objects are absent. Fails if they show one.
+    fn are_unlisted<'a>(
+        &self,
+        extensions: impl Iterator<Item = &'a String>,
+        patience: Patience,
+    ) -> Result<bool, CorpusError> {
+        for file in extensions.map(|it| self.beside(it)) {
+            match file.is_listed(patience)? {
+                Some(true) => return Err(file.withheld()),
+                Some(false) => {}
+                None => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
     /// Whether these keys are shown to see what lies beside the manifest. Writes the witness if nothing else shows it.
-    fn sees_beside(&self) -> Result<bool, CorpusError> {
-        let is_served = |extension| match self.beside(extension).exists() {
+    fn sees_beside(&self, manifest: &LoneObject) -> Result<bool, CorpusError> {
+        let is_served = |extension: &str| match manifest.find_beside(&[extension.into()]).remove(0) {
             Err(error) if error.is_denied() => Ok(false),
-            outcome => outcome,
+            answer => answer.map(|it| it.is_some()),
         };
         if is_served(WITNESS)? || is_served(FIRST_CHANGE)? {
             return Ok(true);
@@ -95,52 +192,17 @@ impl SharedManifest {
         is_served(WITNESS)
     }
 
-    /// The object whose name has this extension too. It need not be a manifest.
-    pub fn beside(&self, extension: &str) -> Self {
-        Self(self.0.with_extension(extension))
+    fn withheld(&self) -> CorpusError {
+        let cause = format!(
+            "it exists, but {DENIED} 403, so these keys may not read it; let these keys read all files whose \
+             names begin with the manifest's, and restore it if it is archived"
+        );
+        CorpusError::Unavailable { name: self.0.to_string(), cause }
     }
 
-    /// The file's first [`Self::MAX_BYTES_BESIDE`] bytes, whatever they are.
-    pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
-        let (object, mut bytes) = (self.object()?, Vec::new());
-        let Some(found) = object.find()? else { return Ok(None) };
-        object.copy(&found, &mut bytes, &self.path_of_copy(), Self::MAX_BYTES_BESIDE).map(|()| Some(bytes))
-    }
-
-    /// The bytes of the object whose name has this extension too. `None` if nobody has written it.
-    ///
-    /// S3 denies a missing object to keys that may not list. So a denial means that only if no listing shows the
-    /// object, a made-up name is denied too, the denial repeats while this manifest is served, and these keys can
-    /// read a witness beside it.
-    pub fn read_beside(&self, extension: &str) -> Result<Option<Vec<u8>>, CorpusError> {
-        let (file, made_up) = (self.beside(extension), self.beside(&format!("{extension}.none")));
-        for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
-            thread::sleep(attempt * BETWEEN_DENIALS);
-            let denial = match file.read() {
-                Err(error) if error.is_denied() => error,
-                outcome => return outcome,
-            };
-            let may_be_missing = self.exists().is_ok_and(|exists| exists)
-                && made_up.exists().is_err_and(|it| it.is_denied())
-                && !file.is_listed()?;
-            if !may_be_missing {
-                return Err(CorpusError::Unavailable { name: file.0.to_string(), cause: denial.to_string() });
-            }
-        }
-        if !self.sees_beside()? {
-            let witness = self.beside(WITNESS).0;
-            let cause = format!(
-                "it {DENIED} these keys, and so was {witness}, so it may exist; let them read all whose names begin \
-                 with the manifest's. If they already may, create an empty object at {witness}"
-            );
-            return Err(CorpusError::Unavailable { name: file.0.to_string(), cause });
-        }
-        Ok(None)
-    }
-
-    /// What follows this URL in each object's that begins with it. `None` if they may not be listed.
-    pub fn endings(&self) -> Result<Option<Vec<String>>, CorpusError> {
-        Ok(self.object()?.endings()?.map(|it| it.into_keys().collect()))
+    /// The objects whose URLs begin with this one, by what follows it. `None` if they may not be listed.
+    pub fn endings(&self, patience: Patience) -> Result<Option<BTreeMap<String, Stamp>>, CorpusError> {
+        LoneObject::new(&self.0, patience)?.endings()
     }
 
     /// Does nothing if another has come first.
@@ -149,7 +211,7 @@ impl SharedManifest {
     }
 
     /// Whether the store keeps [`Self::create`]'s condition. To find out, it writes these bytes here.
-    pub fn is_written_only_once(&self, bytes: &'static [u8]) -> Result<bool, CorpusError> {
+    pub fn is_written_only_once(&self, bytes: &[u8]) -> Result<bool, CorpusError> {
         self.object()?.is_written_only_once(bytes)
     }
 

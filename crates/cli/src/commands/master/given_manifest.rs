@@ -38,10 +38,8 @@ pub fn insist_on(place: &ManifestPlace, view: Option<&ViewName>, expected: &mut 
         return Ok(());
     };
     expected.corpus = Some(given.digest());
-    for name in place.through_links().iter().filter(|_| view.is_none()) {
-        let endings = name.endings_beside("")?.into_iter().flatten();
-        let starts = endings.filter_map(|it| u64::from_str_radix(it.trim_start_matches('.'), 16).ok());
-        expected.replaced_corpora.extend(starts.map(u64::to_be_bytes));
+    if view.is_none() {
+        expected.replaced_corpora.extend(place.digests_set_aside()?);
     }
     Ok(())
 }

@@ -1,12 +1,8 @@
 //! Runs a master's looks for takedowns. Urgent and routine ones each have a thread, so that neither waits for the other.
 
-use std::{
-    slice,
-    sync::{
-        Arc, Mutex, MutexGuard,
-        mpsc::{self, Receiver, Sender},
-    },
-    time::{Duration, Instant},
+use std::sync::{
+    Arc, Mutex, MutexGuard,
+    mpsc::{self, Receiver, Sender},
 };
 
 use reshuffle_corpus::{CorpusError, Manifest};
@@ -14,12 +10,9 @@ use reshuffle_master::{Look, LookFailure, LookStage, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, SampleSet, TakenDrops};
 use reshuffle_program::{
-    pinning::{Lookout, ManifestPlace},
-    takedowns::{NONE_VARIABLE, Takedowns, are_said_to_be_none, is_listed_among_takedowns},
+    pinning::ManifestPlace,
+    takedowns::{NONE_VARIABLE, Takedowns, are_said_to_be_none},
 };
-
-/// Only a full reading notices files that have gone, or a gap among them.
-const READ_ALL_EVERY: Duration = Duration::from_secs(60);
 
 type Outcome = Result<TakenDrops, LookFailure>;
 
@@ -44,7 +37,7 @@ impl TakedownLooks {
             let (shared, report, wake, span) =
                 (shared.clone(), report.clone(), wake.clone(), tracing::Span::current());
             reshuffle_threads::spawn(move || {
-                let (_span, mut lookout) = (span.enter(), Lookout::default());
+                let _span = span.enter();
                 for mut look in to_do {
                     let place = ManifestPlace::recorded_as(&look.place);
                     look.original = place.map(|it| Takedowns::beside(&it).manifest().to_string());
@@ -52,7 +45,7 @@ impl TakedownLooks {
                         _ = report.send((look.clone(), outcome));
                         wake();
                     };
-                    let outcome = shared.look(&look, &mut lookout, &|stage| tell(Report::Stage(stage)));
+                    let outcome = shared.look(&look, &|stage| tell(Report::Stage(stage)));
                     tell(Report::End(outcome.or_else(|failure| excuse_a_former_place(&look, failure))));
                 }
             });
@@ -88,54 +81,14 @@ struct Shared {
 #[derive(Clone)]
 struct Reading {
     of: (String, [u8; 32], Vec<Addition>),
-    at: Instant,
     version: u64,
-    next_files: Vec<ManifestPlace>,
-    next_witnesses: Vec<ManifestPlace>,
-    next_number_to_list: Option<usize>,
     outcome: Outcome,
 }
 
-impl Reading {
-    /// Whether the denial of the next file means, as it did at this reading, that there is none.
-    fn explains_a_denial(&self, manifest: &ManifestPlace, lookout: &mut Lookout) -> bool {
-        if let Some(next) = self.next_number_to_list {
-            return matches!(is_listed_among_takedowns(manifest, next), Ok(Some(false)));
-        }
-        // S3 denies a missing object to keys that may not list. It then denies the witness too, and serves the manifest.
-        lookout.finds_any(&self.next_witnesses).is_err_and(|it| it.is_denied())
-            && lookout.finds_any(slice::from_ref(manifest)).is_ok_and(|is_there| is_there)
-    }
-}
-
 impl Shared {
-    /// As long as nothing is new, it takes one request.
-    fn look(&self, look: &Look, lookout: &mut Lookout, tell: &dyn Fn(LookStage)) -> Outcome {
+    fn look(&self, look: &Look, tell: &dyn Fn(LookStage)) -> Outcome {
         let place = ManifestPlace::recorded_as(&look.place)
             .ok_or_else(|| LookFailure::Unreachable("it is no path or URL; give --manifest".into()))?;
-        let last = self.last_for(look);
-        let next_files =
-            last.as_ref().map_or_else(|| Takedowns::beside(&place).next_files(), |it| it.next_files.clone());
-        match (lookout.finds_any(&next_files), &last) {
-            (Ok(true), _) => tell(LookStage::Reading),
-            // A mount point has no takedowns, and must not be given any.
-            (Ok(false), _) if matches!(place, ManifestPlace::Path(_)) && place.is_shown_absent() => {
-                return Err(LookFailure::Unreachable("there is no manifest; mount its share".into()));
-            }
-            (Ok(false), Some(Reading { at, outcome: Ok(drops), .. }))
-                if look.is_urgent || at.elapsed() < READ_ALL_EVERY =>
-            {
-                return Ok(drops.clone());
-            }
-            // The full proof takes many requests, which are left to the routine looks.
-            (Err(error), Some(last))
-                if error.is_denied() && !look.is_thorough && last.explains_a_denial(&place, lookout) =>
-            {
-                return last.outcome.clone();
-            }
-            (Err(error), _) if !error.is_denied() => return Err(LookFailure::Unreachable(error.to_string())),
-            _ => {}
-        }
         self.read(look, &place, tell)
     }
 
@@ -166,11 +119,7 @@ impl Shared {
         });
         *locked(&self.last) = Some(Reading {
             of: (look.place.clone(), look.corpus, look.additions.clone()),
-            at: Instant::now(),
             version: takedowns.version(),
-            next_files: takedowns.next_files(),
-            next_witnesses: takedowns.next_witnesses(),
-            next_number_to_list: takedowns.next_number_to_list(),
             outcome: outcome.clone(),
         });
         outcome

@@ -66,18 +66,6 @@ impl Content<'_> {
     }
 }
 
-pub struct ObjectLookout(Objects);
-
-impl ObjectLookout {
-    pub fn on_the_bucket_of(url: &ObjectUrl) -> Result<Self, CorpusError> {
-        bucket_of(url, Patience::Reports, Purpose::Creating).map(Self)
-    }
-
-    pub fn finds(&self, url: &ObjectUrl) -> Result<bool, CorpusError> {
-        Ok(block_on(self.0.head(url.path().as_bytes()))?.is_some())
-    }
-}
-
 fn bucket_of(url: &ObjectUrl, patience: Patience, purpose: Purpose) -> Result<Objects, CorpusError> {
     let bucket = url.of_bucket();
     Objects::through(&bucket, patience, |idle| match CLIENTS.lock().unwrap().entry((url.base(), purpose)) {
