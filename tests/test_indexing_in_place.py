@@ -56,16 +56,30 @@ def test_a_new_file_under_a_name_that_was_taken_down_is_not_passed_over(
     assert gone in refusal("index", folder, "--manifest", manifest)
 
 
-def test_a_new_job_leaves_new_files_out(tmp_path: Path, folder: Path, samples: Samples, manifest: str) -> None:
+def test_a_new_job_leaves_new_files_out(
+    tmp_path: Path, folder: Path, samples: Samples, manifest: str
+) -> None:
     (folder / "class0/new").write_text("new")
     for readers in (2, 4):
-        flags = ["--job", "ours", "--new-job", "--corpus", folder, "--manifest", manifest, "--readers", readers]
+        flags = [
+            "--job",
+            "ours",
+            "--new-job",
+            "--corpus",
+            folder,
+            "--manifest",
+            manifest,
+            "--readers",
+            readers,
+        ]
         ((keys,),), _, said = launch(tmp_path, [0], *flags, machines=1)
         assert (set(keys), "1 file is new" in said) == (set(samples), True)
 
 
 @pytest.mark.parametrize(
-    ("manifest", "trouble"), [("path", "set aside"), ("url", "set aside"), ("path", "damaged")], indirect=["manifest"]
+    ("manifest", "trouble"),
+    [("path", "set aside"), ("url", "set aside"), ("path", "damaged")],
+    indirect=["manifest"],
 )
 def test_nodes_that_restart_leave_the_manifest_as_it_is(
     tmp_path: Path, folder: Path, samples: Samples, path: Path, manifest: str, trouble: str

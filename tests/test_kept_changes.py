@@ -67,7 +67,7 @@ def test_a_change_is_confirmed_only_once_it_is_kept(tmp_path, folder, sources):
         flags = ["--readers", 4, "--manifest", f"{server.url}/job"]
         output_of("index", folder / "a", *flags[2:])
         with Cluster(folder / "a", tmp_path / "run", 1, *flags) as job:
-            server.interfere = lambda request: request.command == "PUT" and (403, b"")
+            server.interfere = lambda it: it.command == "PUT" and "change-" in it.path and (403, b"")
             line = refusal("corpus", job.run, "drop", "--keys", tmp_path / "keys")
             assert all(part in line for part in ["not confirmed", "job.change-1", "403"])
             server.interfere = lambda _: None

@@ -108,8 +108,12 @@ impl<E: Kind> Series<E> {
             self.names = Vec::from_iter(names.into_iter().map(|it| ChangeFiles::beside(it, self.patience)));
         }
         let surveys = self.names.iter().map(ChangeFiles::survey).collect::<Result<Vec<_>, _>>()?;
-        self.given.iter().try_for_each(|it| it.confirm(self.patience))?;
-        self.names.iter_mut().zip(surveys).try_for_each(|(files, it)| files.take_in(&it, &mut self.version))
+        let confirmed = self.given.iter().try_for_each(|it| it.confirm(self.patience));
+        // Files may outlast their manifest. But a mount point must not be given any, nor make this forget one.
+        let mut names =
+            self.names.iter_mut().zip(surveys).filter(|it| confirmed.is_ok() || it.0.files.is_empty());
+        let outcome = names.try_for_each(|(files, survey)| files.take_in(&survey, &mut self.version));
+        confirmed.and(outcome)
     }
 
     /// Changes whenever [`Self::catch_up`] finds that the files hold something else.

@@ -120,10 +120,11 @@ impl ManifestPlace {
         stem: &str,
         patience: Patience,
     ) -> Result<Option<BTreeMap<String, Stamp>>, CorpusError> {
-        let start = match self.beside(stem) {
-            Self::Url(shared) => return shared.endings(patience),
-            Self::Path(start) => start,
+        let mut start = match self {
+            Self::Url(shared) => return shared.beside(stem).endings(patience),
+            Self::Path(path) => path.clone(),
         };
+        start.as_mut_os_string().push(format!(".{stem}"));
         // A mount may remember that a name was missing, until its folder is listed.
         let endings = match endings_of(&start) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {

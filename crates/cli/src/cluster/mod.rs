@@ -26,7 +26,7 @@ use reshuffle_plan::{JobSpec, Membership};
 use reshuffle_program::{
     advice::Adviser,
     corpus::CorpusSpec,
-    flags::{JobFlags, JobNameFlag, MetricsFlag, NodeFlags, Transport},
+    flags::{JobFlags, JobNameFlag, MetricsFlag, MovedFromFlag, NodeFlags, Transport},
     host, indexing,
     kept_changes::{self, KeptChanges},
     logging,
@@ -90,6 +90,7 @@ impl Cluster {
         dir: &Path,
         corpus: &CorpusSpec,
         given_manifest: Option<GivenManifest>,
+        moved_from: &MovedFromFlag,
         job: &JobFlags,
         nodes: &NodeFlags,
         once_masters_run: fn(&Self),
@@ -116,13 +117,10 @@ impl Cluster {
         let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
         let home = given_manifest.and_then(GivenManifest::home);
         let place = home.filter(|_| job.grid.key().is_some());
-        let read_changes = || place.map(|it| KeptChanges::read(it, name.as_ref())).transpose();
-        // A denial can mean "missing" only once the manifest is there.
-        let early = match read_changes() {
-            Err(error) if error.awaits_other_keys() => None,
-            outcome => outcome?,
-        };
-        changed.extend(early.iter().flat_map(kept_changes::ChangedJobs::all));
+        // A mistyped place is refused, and not waited for.
+        place.filter(|it| !matches!(it.exists(), Ok(true))).map(ManifestPlace::open_existing).transpose()?;
+        let kept = place.map(|it| KeptChanges::read(it, name.as_ref())).transpose()?.unwrap_or_default();
+        changed.extend(kept.all());
         let allow_for_changes = &|manifest: &_| kept_changes::allow_for(manifest, job, &changed);
         let manifest = folder.index(
             &folder.with_staging(corpus),
@@ -134,7 +132,6 @@ impl Cluster {
         job.check_view(&manifest)?;
         let takedowns = home.map(|it| Takedowns::admit(it, &manifest, place.is_some())).transpose()?;
         allow_for_changes(&manifest)?;
-        let kept = if early.is_some() { early } else { read_changes()? }.unwrap_or_default();
         if let Some((home, takedowns)) = home.zip(takedowns.as_ref()) {
             OwnDrops { job, recorded: &changed, takedowns }.warn_of_others(&kept, home, &manifest);
         }
@@ -186,7 +183,7 @@ impl Cluster {
         if !host::ignores_signal(SIGHUP) {
             signal_hook::flag::register(SIGHUP, cluster.interrupted.clone())?;
         }
-        let corpus = NodeCorpus::supervised(corpus, cluster.folder.manifest(), home)?;
+        let corpus = NodeCorpus::supervised(corpus, cluster.folder.manifest(), home)?.moving(moved_from)?;
         // 0.1.0 kept the number only in `cluster.json`, which goes now.
         if let Some(count) = workers_before {
             cluster.folder.save_worker_count(count)?;

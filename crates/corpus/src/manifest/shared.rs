@@ -63,19 +63,15 @@ impl SharedManifest {
         for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
             thread::sleep(attempt * BETWEEN_DENIALS);
             match self.fetch() {
-                Err(error)
-                    if error.is_denied()
-                        && is_made_up_denied()
-                        && self.is_listed(Patience::Waits)? != Some(true) => {}
+                Err(error) if error.is_denied() && is_made_up_denied() && !self.is_listed()? => {}
                 outcome => return outcome,
             }
         }
         Ok(None)
     }
 
-    /// `None` if the keys may not list.
-    fn is_listed(&self, patience: Patience) -> Result<Option<bool>, CorpusError> {
-        Ok(self.endings(patience)?.map(|endings| endings.contains_key("")))
+    fn is_listed(&self) -> Result<bool, CorpusError> {
+        Ok(self.endings(Patience::Waits)?.is_some_and(|endings| endings.contains_key("")))
     }
 
     /// As [`Self::exists`], but a denial is an error to wait out, since keys may be renewed.
@@ -154,10 +150,12 @@ impl SharedManifest {
             return Ok(versions);
         }
         let (file, witness) = (self.beside(&extensions[denied[0]]), self.beside(WITNESS).0);
-        let verdict =
-            if versions.iter().any(Option::is_some) { "though another is served" } else { MAY_EXIST };
+        let (verdict, keys) = match versions.iter().any(Option::is_some) {
+            true => ("though another is served", "these keys"),
+            false => (MAY_EXIST, "them"),
+        };
         let cause = format!(
-            "it {DENIED} these keys, and so was {witness}, {verdict}; let them read all whose names begin with the \
+            "it {DENIED} these keys, and so was {witness}, {verdict}; let {keys} read all whose names begin with the \
              manifest's. If they already may, create an empty object at {witness}"
         );
         Err(CorpusError::Unavailable { name: file.0.to_string(), cause })
@@ -169,9 +167,11 @@ impl SharedManifest {
         extensions: impl Iterator<Item = &'a String>,
         patience: Patience,
     ) -> Result<bool, CorpusError> {
-        for file in extensions.map(|it| self.beside(it)) {
-            match file.is_listed(patience)? {
-                Some(true) => return Err(file.withheld()),
+        for extension in extensions {
+            // A listing of Azure leaves out the object whose whole name is asked for.
+            let (start, end) = extension.split_at(extension.floor_char_boundary(extension.len() - 1));
+            match self.beside(start).endings(patience)?.map(|it| it.contains_key(end)) {
+                Some(true) => return Err(self.beside(extension).withheld()),
                 Some(false) => {}
                 None => return Ok(false),
             }
