@@ -63,6 +63,7 @@ def test_a_running_job_waits_for_a_file_that_is_missing(
     said = "takedown-1 is missing" if missing != "job" else "there is no manifest"
     wait_until(lambda: said in job.command("status"), "status says so")
     store.interfere = lambda _request: None
+    wait_until(lambda: said not in job.command("status"), "the file is back")
     assert keys_of(job, 1) == set(rest)
 
 

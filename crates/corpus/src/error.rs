@@ -13,6 +13,9 @@ use crate::{cache::manifest_cache, key::printable};
 
 pub(crate) const DENIED: &str = "was refused with";
 pub(crate) const MAY_EXIST: &str = "so it may exist";
+pub(crate) const WITHHELD: &str = "exists, but these keys may not read it";
+pub(crate) const GRANT_ALL: &str =
+    "let these keys read all files whose names begin with the manifest's, and restore any that is archived";
 pub(crate) const REPLACE: &str = "replace it with a whole copy, or leave it out with --exclude";
 pub(crate) const ALLOW_BAD_ROWS: &str = "replace it with a whole copy, leave it out with --exclude, or skip up to N such lines in all with --max-bad-rows N";
 pub(crate) const CORRECT_TOKEN_BYTES: &str = "correct --token-bytes, or leave it out with --exclude";
@@ -115,9 +118,20 @@ impl CorpusError {
         matches!(self, Self::Unavailable { cause, .. } if cause.contains(DENIED))
     }
 
-    /// Whether the keys are denied all that may lie beside a manifest, and nothing shows that anything does.
+    /// Whether narrow keys or a cache hide what may lie beside a manifest, and nothing shows that anything does.
     pub fn leaves_open_whether_it_exists(&self) -> bool {
-        matches!(self, Self::Unavailable { cause, .. } if cause.contains(MAY_EXIST))
+        matches!(self, Self::Unavailable { cause, .. } | Self::Unusable { problem: cause, .. } if cause.contains(MAY_EXIST))
+    }
+
+    /// Makes the error for a file that exists, and that the keys may not read, one that is not waited out.
+    #[must_use]
+    pub fn lasting_if_withheld(self) -> Self {
+        match self {
+            Self::Unavailable { name, cause } if cause.starts_with(WITHHELD) => {
+                Self::unusable(name, WITHHELD, GRANT_ALL)
+            }
+            other => other,
+        }
     }
 
     /// Adds a sentence of advice to an error that is waited out.

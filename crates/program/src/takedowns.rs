@@ -100,7 +100,7 @@ impl Takedowns {
                     )));
                 }
             }
-            outcome => outcome?,
+            outcome => outcome.map_err(CorpusError::lasting_if_withheld)?,
         }
         self.home = self.manifest.home()?;
         Ok(())

@@ -7,7 +7,7 @@ use reshuffle_folder::{create_anew, refuse_planted};
 use super::{Manifest, beside};
 use crate::{
     CorpusError, Location, ObjectUrl, Selection, default_manifest_path,
-    error::{DENIED, MAY_EXIST},
+    error::{DENIED, GRANT_ALL, MAY_EXIST, WITHHELD},
     file_kind::marks,
     progress::ProgressMeter,
     source::{Content, File, LoneObject, Patience, Stamp},
@@ -193,10 +193,7 @@ impl SharedManifest {
     }
 
     fn withheld(&self) -> CorpusError {
-        let cause = format!(
-            "it exists, but {DENIED} 403, so these keys may not read it; let these keys read all files whose \
-             names begin with the manifest's, and restore it if it is archived"
-        );
+        let cause = format!("{WITHHELD}: it {DENIED} 403; {GRANT_ALL}");
         CorpusError::Unavailable { name: self.0.to_string(), cause }
     }
 

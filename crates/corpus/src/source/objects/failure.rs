@@ -6,8 +6,13 @@ use std::error::Error;
 
 use object_store::client::HttpError;
 
-use super::login::LoginError;
-use crate::{CorpusError, error::DENIED, key::printable, object_url::Store};
+use super::{login::LoginError, lone_requests::ABSENT_FROM_A_CACHE};
+use crate::{
+    CorpusError,
+    error::{DENIED, MAY_EXIST},
+    key::printable,
+    object_url::Store,
+};
 
 /// A part of the URL at which Azure's machines hand out credentials.
 const AZURE_METADATA_SERVICE: &str = "/metadata/identity/";
@@ -125,7 +130,7 @@ impl Failure {
             Some(_) => CorpusError::unusable(
                 name,
                 format!("cannot be written: {}", self.cause),
-                "run `reshuffle index --manifest URL` with credentials that may write there, or upload a manifest yourself",
+                "use credentials that may write all files whose names begin with the manifest's",
             ),
         }
     }
@@ -135,6 +140,11 @@ impl Failure {
         let (status, cause) = (self.any_status(), self.cause);
         match status {
             Some(408 | 429 | 500..) => CorpusError::Unavailable { name, cause },
+            Some(ABSENT_FROM_A_CACHE) => CorpusError::unusable(
+                name,
+                format!("is missing only by the word of a cache, {MAY_EXIST}"),
+                "give the store's own URL, or let the cache keep no errors",
+            ),
             _ if matches!(self.login, Some(LoginError::NoAnswer)) => CorpusError::Unavailable { name, cause },
             _ if self.login.is_some() => {
                 CorpusError::unusable(name, format!("cannot be read: {cause}"), credentials_remedy(store))

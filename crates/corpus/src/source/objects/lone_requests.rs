@@ -1,11 +1,11 @@
 //! What the requests for a manifest, and for the files beside it, need and object_store cannot ask for.
 
-use std::io;
+use std::time::Instant;
 
 use async_trait::async_trait;
 use object_store::{
     ClientOptions,
-    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
+    client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
 };
 use reqwest::{
     Method, StatusCode,
@@ -16,6 +16,9 @@ use crate::{object_url::Store, parallel::unique_number};
 
 /// Stands for a 501 in answer to a write's condition. object_store would take that for an outage, and ask ten times more.
 pub const TAKES_NO_CONDITION: u16 = 417;
+
+/// Stands for an answer from a cache that says that there is no such object.
+pub const ABSENT_FROM_A_CACHE: u16 = 424;
 
 /// What a client is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,18 +81,23 @@ impl HttpService for LoneRequests<HttpClient> {
 impl LoneRequests<HttpClient> {
     /// An answer with an age says nothing of the present. A cache that ignores `no-cache` may still tell queries apart.
     async fn past_caches(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_stored = |reply: &HttpResponse| reply.headers().get(AGE).is_some_and(|age| age != "0");
+        let began = Instant::now();
+        // A cache may count the time that the store took to answer, and round it up.
+        let is_stored = |reply: &HttpResponse| {
+            let age_s = reply.headers().get(AGE).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+            age_s > Some(began.elapsed().as_secs() + 1)
+        };
         request.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
         let mut reply = self.0.execute(request.clone()).await?;
-        if is_stored(&reply) && self.1.is_web() {
-            let unique = format!("{}?{:x}", request.uri(), unique_number());
-            *request.uri_mut() =
-                unique.parse().map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
+        if is_stored(&reply)
+            && self.1.is_web()
+            && let Ok(unique) = format!("{}?{:x}", request.uri(), unique_number()).parse()
+        {
+            *request.uri_mut() = unique;
             reply = self.0.execute(request).await?;
         }
-        if is_stored(&reply) {
-            let cause = "a cache answers in its place, and may hide a takedown. Give the store's own URL";
-            return Err(HttpError::new(HttpErrorKind::Unknown, io::Error::other(cause)));
+        if is_stored(&reply) && matches!(reply.status().as_u16(), 403 | 404) {
+            *reply.status_mut() = StatusCode::from_u16(ABSENT_FROM_A_CACHE).expect("it is a status");
         }
         Ok(reply)
     }
