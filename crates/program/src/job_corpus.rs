@@ -34,7 +34,7 @@ impl AddedSource {
     /// An added source has a folder of its own, since staging deletes the copies that its manifest does not list.
     pub fn staging_path(&self, root: Option<PathBuf>) -> PathBuf {
         let shared = CorpusSpec { staging_root: root, ..self.corpus.clone() }.staging_path();
-        shared.with_added_extension(suffix(self.manifest.digest()))
+        shared.with_added_extension(added_extension(self.manifest.digest()))
     }
 }
 
@@ -116,7 +116,7 @@ impl JobManifests {
     pub fn keep_beside(&self, first: &ManifestPlace, more: Option<&Manifest>) -> Result<()> {
         let home = first.home()?;
         for added in self.added.iter().map(|it| &it.manifest).chain(more) {
-            let place = home.beside(&suffix(added.digest()));
+            let place = home.beside(&added_extension(added.digest()));
             if place.open_existing().is_err() {
                 ensure!(
                     self.is_at(first),
@@ -156,7 +156,7 @@ impl JobManifests {
     ) -> Result<Option<Manifest>, CorpusError> {
         let cached = CorpusSpec::from_args(&addition.flags).map(|it| cached_path(&it, addition.digest));
         let names = firsts.iter().map(ManifestPlace::through_links).collect::<Result<Vec<_>, _>>()?.concat();
-        let kept = names.into_iter().map(|it| it.beside(&suffix(addition.digest)));
+        let kept = names.into_iter().map(|it| it.beside(&added_extension(addition.digest)));
         for place in cached.map(ManifestPlace::Path).into_iter().chain(kept) {
             match place.open_privately() {
                 Ok(manifest) if manifest.digest() == addition.digest => return Ok(Some(manifest)),
@@ -186,7 +186,7 @@ impl JobManifests {
         let firsts = [self.own_place()]
             .into_iter()
             .chain(self.pinned.iter().flat_map(ManifestPlace::through_links).flatten());
-        firsts.map(move |first| first.beside(&suffix(digest)))
+        firsts.map(move |first| first.beside(&added_extension(digest)))
     }
 
     /// Indexes the files of `corpus` that the job lacks. Its `inherited` globs need match nothing.
@@ -319,9 +319,10 @@ fn adding<T>(
 }
 
 fn cached_path(corpus: &CorpusSpec, digest: [u8; 32]) -> PathBuf {
-    corpus.default_manifest_path().with_added_extension(suffix(digest))
+    corpus.default_manifest_path().with_added_extension(added_extension(digest))
 }
 
-fn suffix(digest: [u8; 32]) -> String {
+/// What an added source's manifest has after the name of the job's own.
+pub fn added_extension(digest: [u8; 32]) -> String {
     format!("{ADDED}{:016x}", u64::from_be_bytes(digest.as_chunks().0[0]))
 }

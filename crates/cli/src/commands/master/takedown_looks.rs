@@ -36,7 +36,7 @@ struct Shared {
 }
 
 struct Reading {
-    of: (String, [u8; 32], Vec<Addition>),
+    of: (String, [u8; 32], Vec<(String, Addition)>),
     takedowns: Takedowns,
     /// The job's drops, by the version of the takedowns that gave them.
     drops: Option<(u64, TakenDrops)>,
