@@ -336,3 +336,16 @@ def test_a_copy_that_looks_like_chance_does_not_come_twice(up, folder):
     line = refused(job, f"a={folder}")
     assert (f"p.jsonl {PARTLY_EQUAL}" in line, "2 of its 3 samples" in line) == (True, True)
     assert ids(job, 0) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(("offered", "inside"), [("b/v2", ""), ("b", "v2/"), ("b/v2/x", None)])
+def test_a_snapshot_brings_no_file_that_its_original_excludes_or_holds_out(up, folder, offered, inside):
+    write(folder / "a", {name: name.encode() for name in ["x/good/1", "x/good/2", "x/bad/1", "x/kept/1"]})
+    job = up(1, "--readers", 1, "--exclude", "x/bad/*", "--validation", "x/kept/*", corpus=folder / "a")
+    shutil.copytree(folder / "a", folder / "b/v2")
+    write(folder / "b/v2", {"x/good/3": b"new", "x/kept/2": b"held out"})
+    line, start = [f"b={folder / offered}", "--as-copy", "*"], "" if inside is None else f"{inside}x/"
+    for name in "bad/1", "kept/2":
+        assert f"{name} is excluded" in refused(job, *line)
+        line += ["--exclude", f"{start}{name}"]
+    assert samples(job, change(job, "add", *line)) == [b"new", b"x/good/1", b"x/good/2"]

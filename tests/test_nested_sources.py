@@ -1,7 +1,8 @@
-"""A mixture has no file twice, and none of reshuffle's own."""
+"""A corpus or mixture has no file twice, none of reshuffle's own, and tokens of one width."""
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from test_bad_input import assert_refused
@@ -23,3 +24,23 @@ def test_no_source_is_staged_inside_another(folder: Path) -> None:
     sources = [f"--source=a={folder}/text", f"--source=b={folder}/disk"]
     assert_refused(["index", *sources, "--staging", folder / "disk/cache"], "inside the corpus")
     assert [it.name for it in (folder / "disk").iterdir()] == ["0.jpg"]
+
+
+def test_the_sources_have_tokens_of_one_width(folder: Path) -> None:
+    for name, kind in {"web": np.uint16, "code": np.uint32}.items():
+        (folder / name).mkdir(parents=True)
+        np.save(folder / name / "a.npy", np.arange(8, dtype=kind))
+    line = [*(f"--source={it}={folder / it}" for it in ("web", "code")), "--format=tokens", "--window=4"]
+    assert_refused(["index", *line], "uint16", "uint32", "--trust-corpus")
+    assert indexed(*line, "--trust-corpus")[0] == 4
+
+
+@pytest.mark.parametrize(
+    ("file", "link", "target"),
+    [("may/a.jsonl", "latest", "may"), ("may/a.jpg", "latest", "may"), ("a.jsonl", "latest.jsonl", "a.jsonl")],
+)
+def test_no_link_doubles_a_file_unasked(folder: Path, file: str, link: str, target: str) -> None:
+    write(folder, {file: {"id": 1}})
+    (folder / link).symlink_to(target)
+    assert_refused(["index", folder], "latest", "twice")
+    assert [indexed(folder, flag, link)[0] for flag in ("--exclude", "--train-on")] == [1, 2]

@@ -40,6 +40,8 @@ pub enum DoubtKind {
     Denied,
     /// Parquet files may be a part of a table whose log this user may not look for.
     MayBeATable,
+    /// The sources of a mixture have tokens of different widths.
+    TwoWidths,
 }
 
 /// Which doubts do not stop indexing. It selects no samples, so it is no part of a job's identity.
@@ -129,6 +131,9 @@ impl Doubt {
             DoubtKind::MayBeATable => {
                 "try again with keys that may list it, or give --not-a-table if the corpus is no part of a Delta, Hudi \
                  or Iceberg table"
+            }
+            DoubtKind::TwoWidths => {
+                "save them in one type, or give --trust-corpus if your trainer reads both"
             }
             DoubtKind::UnreadFormat => {
                 "write its samples as Parquet or tar shards, or give --format files to make each file one sample"

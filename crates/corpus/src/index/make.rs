@@ -8,12 +8,12 @@ use std::{
 use reshuffle_folder::refuse_planted;
 
 use super::{
-    bad_rows,
+    bad_rows, between_sources,
     files::Indexing,
     given::{Strays, check_files},
     listing,
     options::IndexOptions,
-    shared_files, synthetic,
+    synthetic,
     vetter::NewVetter,
 };
 use crate::{
@@ -283,7 +283,7 @@ pub(super) fn mix(
         Ok(Part { name: source.name().into(), manifest })
     };
     let parts = sources.iter().enumerate().map(part).collect::<Result<Vec<_>, CorpusError>>()?;
-    options.raise(shared_files::find(sources, &parts)?.as_ref())?;
+    options.raise(between_sources::find(sources, &parts)?.as_ref())?;
     write_mixture(&parts, &options.selection, path)
 }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod addition;
 mod bad_rows;
+mod between_sources;
 mod classes;
 mod files;
 mod given;
@@ -14,7 +15,6 @@ mod ranking;
 pub(crate) mod records;
 mod recover;
 mod schemas;
-mod shared_files;
 mod sorter;
 pub(crate) mod split_names;
 mod synthetic;

@@ -1,9 +1,14 @@
-//! Finds a shard that lies beside a copy of itself: `a.jsonl` and `a.jsonl.gz`, or `a.tar` and `a (1).tar`.
+//! Finds a shard that lies beside a copy of itself: `a.jsonl` and `a.jsonl.gz`, or `a.tar` and `a (1).tar`. And a
+//! file that links lead to twice.
 
-use std::{collections::BTreeMap, io::Read, sync::LazyLock};
+use std::{collections::BTreeMap, ffi::OsStr, io::Read, os::unix::ffi::OsStrExt, path::Path, sync::LazyLock};
 
 use regex::bytes::Regex;
-use reshuffle_corpus::vet::{Doubt, DoubtKind, FormatError, Input, Verdict, split_compression};
+use reshuffle_corpus::vet::{
+    Doubt, DoubtKind, File, FileKind, FormatError, Input, Verdict, file_name, folder_of, root_of,
+    split_compression,
+};
+use rustc_hash::FxHashMap;
 
 use super::{Vetting, if_readable};
 
@@ -13,6 +18,37 @@ const COMPARED_BYTES: u64 = 1 << 20;
 /// What browsers and file managers add to the name of a second copy.
 static COPY_MARK: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?-u)( ?\(\d+\)| copy| - Copy)(\.[^/]*)?$").unwrap());
+
+/// Links to plain files count only if they are links to their folders, since stores of blobs give all equal labels one target.
+pub fn find_linked(corpus: &Vetting) -> Option<Doubt> {
+    let root = root_of(corpus.source.location()).filter(|it| it.starts_with(b"/"))?;
+    let real = |path: &[u8]| Path::new(OsStr::from_bytes(&[&root, path].concat())).canonicalize().ok();
+    let mut folders = FxHashMap::default();
+    for file in corpus.files {
+        folders.entry(folder_of(&file.path)).or_insert_with_key(|it| real(it));
+    }
+    let mut names = FxHashMap::<_, u32>::default();
+    folders.values().flatten().for_each(|it| *names.entry(it).or_default() += 1);
+    let mut first_at = FxHashMap::<_, &File>::default();
+    corpus.files.iter().filter(|it| it.stamp.bytes > 0 && !corpus.is_waived(&it.path)).find_map(|file| {
+        let target = match corpus.kind(&file.path) {
+            FileKind::Whole => {
+                let folder = folders[folder_of(&file.path)].as_ref().filter(|it| names[it] > 1)?;
+                folder.join(OsStr::from_bytes(file_name(&file.path)))
+            }
+            _ => real(&file.path)?,
+        };
+        // An addition leaves out links to the job's own files.
+        let first = first_at
+            .insert(target, file)
+            .filter(|it| ![it, &file].iter().any(|it| corpus.accepted.contains(&it.path)))?;
+        let problem = format!(
+            "is {} again, by a link, so each of its samples would come twice",
+            corpus.source.name(&first.path)
+        );
+        Some(Doubt::new(DoubtKind::Doubled, corpus.source.name(&file.path), problem))
+    })
+}
 
 pub fn find(corpus: &Vetting) -> Verdict {
     let mut namesakes = BTreeMap::<_, Vec<_>>::new();

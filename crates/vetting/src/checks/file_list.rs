@@ -126,6 +126,19 @@ impl FileList {
         Some(Self { exclusions: exclusions.collect(), ..Self::of_names(names) })
     }
 
+    /// `dataset_dict.json`, as `save_to_disk` writes it. Each split is a folder, and other files are not its concern.
+    pub fn of_dataset_dict(json: &[u8]) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Dict {
+            splits: Vec<String>,
+        }
+        let Dict { splits } = serde_json::from_slice(json).ok()?;
+        Some(Self::of_roles(move |path| {
+            let split = path.split_once('/').map(|it| it.0).filter(|it| splits.iter().any(|own| own == it));
+            Some(split.map_or(Role::Training, |it| Role::in_split(it, splits.iter().map(String::as_str))))
+        }))
+    }
+
     /// `.nv-meta/.info.json`, or the same as YAML. It gives no shard a role.
     pub fn of_energon_counts(text: &[u8]) -> Option<Self> {
         #[derive(Deserialize)]

@@ -50,6 +50,7 @@ pub fn read<'a>(corpus: &'a Vetting) -> Result<Vec<Applied<'a>>, CorpusError> {
             Sidecar::EnergonSplits
             | Sidecar::EnergonCounts
             | Sidecar::DatasetCard
+            | Sidecar::DatasetDict
             | Sidecar::HeldOutList
             | Sidecar::Index
             | Sidecar::ShardIndex
@@ -182,6 +183,7 @@ fn parse(kind: Sidecar, documents: &[Document]) -> Option<FileList> {
         Sidecar::EnergonSplits => FileList::of_energon(first),
         Sidecar::EnergonCounts => FileList::of_energon_counts(first),
         Sidecar::DatasetCard => dataset_card::read(first),
+        Sidecar::DatasetDict => FileList::of_dataset_dict(first),
         Sidecar::HeldOutList => documents.first().map(FileList::of_held_out),
         Sidecar::ParquetSummary => FileList::of_parquet_summary(first),
         Sidecar::SparkLog => FileList::of_spark_log(documents),
@@ -214,6 +216,7 @@ fn is_meant_as_a_list(kind: Sidecar, text: &[u8], source: &dyn Source) -> bool {
             !is_web(source) || has_any(&["split_parts", "exclude:", "shard_counts"])
         }
         Sidecar::DatasetCard => dataset_card::names_files(&text),
+        Sidecar::DatasetDict => is_json_with(&["\"splits\""]),
         Sidecar::ParquetSummary => text.starts_with("PAR1"),
         Sidecar::Index => is_json_with(&["\"shardlist\"", "\"chunks\""]),
         Sidecar::ShardIndex => is_json_with(&["\"shardlist\"", "\"splits\"", ".tar\""]),

@@ -79,13 +79,14 @@ impl Vetter for Checks {
         let (numbered, configs) = (numbering::read(corpus), listed_files::configs(&mut lists));
         let token_type = token_indexes::stated_type(corpus, &indexes)?;
         let token_bytes = token_type.and_then(|it| it.width());
-        let checks: [&dyn Fn() -> Verdict; 11] = [
+        let checks: [&dyn Fn() -> Verdict; 12] = [
             &|| Ok(held_out::find_linked(corpus.source, corpus.files, corpus.validation, corpus.train_on)),
             &|| Ok(listed_files::find_unwanted(corpus, &lists)),
             &|| Ok(token_indexes::find_contradicted(corpus, &indexes, token_bytes)),
             &|| strays::find(corpus, listed_files::card_names_tables(&lists)),
             &|| Ok(strays::find_checksums(corpus)),
             &|| Ok(numbering::find_doubled(corpus, &numbered)),
+            &|| Ok(copies::find_linked(corpus)),
             &|| copies::find(corpus),
             &|| saved_states::find_stale(corpus),
             &|| Ok(listed_files::find_missing(corpus, &lists)),

@@ -13,7 +13,7 @@ use reshuffle_corpus::{
     Change, CorpusError, JobSource, Location, MAX_BAD_ROWS,
     vet::{
         ByPath, Context, File, FileKind, Files, Filter, IndexedFile, Input, Offer, Origin, Partitioning,
-        ProgressMeter, Renamed, root_of,
+        ProgressMeter, Renamed, folder_of, root_of,
     },
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -32,7 +32,8 @@ pub struct Overlap {
     pub copies: Vec<Vec<u8>>,
     /// Other bytes in the place of a file that it has dropped.
     pub replaced: Vec<Vec<u8>>,
-    /// Files that its `--exclude` names, unless that names the offered place too.
+    /// Files that its `--exclude` names, unless that names the offered place too. In a copy, also those that its
+    /// `--validation` names.
     pub excluded: FxHashSet<Vec<u8>>,
     /// Other files that its `--validation` names.
     pub held_out: Vec<Vec<u8>>,
@@ -72,6 +73,9 @@ impl<'a> Pair<'a> {
                 !is_one_file && (own_root.starts_with(root) || root.starts_with(own_root));
             self.match_places(own_root, root, &mut overlap)?;
         }
+        if !overlap.shares_a_place {
+            self.apply_globs_to_copies(&mut overlap)?;
+        }
         // The offer may be the copy itself, or one of its folders.
         let root = root_of(self.offer.source.location()).unwrap_or_default();
         let own_root = place.as_ref().and_then(root_of).unwrap_or_default();
@@ -88,6 +92,42 @@ impl<'a> Pair<'a> {
             }
         }
         Ok(overlap)
+    }
+
+    /// A file of the source at a like path shows that its folder is laid out as the source is: it is a snapshot, another
+    /// mount, or the source itself if nobody has said where that is.
+    fn apply_globs_to_copies(&self, overlap: &mut Overlap) -> Result<(), CorpusError> {
+        let selection = &self.indexed.selection;
+        if selection.exclude.is_empty() && selection.validation.is_empty() {
+            return Ok(());
+        }
+        let unwanted = Filter::new("--exclude", &(&selection.exclude | &selection.validation))?;
+        let by_samples = FxHashMap::from_iter(self.files.iter().map(|(path, it)| (it.samples, &path[..])));
+        let above = |long: &'a [u8], short: &[u8]| long.strip_suffix(short).filter(|it| folder_of(it) == *it);
+        // Each folder of the offer that stands for one of the source.
+        let mut folders = FxHashMap::default();
+        for (path, offered) in self.offer.files {
+            let own = self
+                .files
+                .get_key_value(path)
+                .filter(|it| it.1.samples == offered.samples)
+                .map(|it| &it.0[..]);
+            let Some(own) = own.or(by_samples.get(&offered.samples).copied()) else { continue };
+            folders.extend(above(path, own).map(|it| (it, own[..0].to_vec())));
+            folders.extend(
+                own.strip_suffix(&path[..])
+                    .filter(|it| folder_of(it) == *it)
+                    .map(|it| (&path[..0], it.to_vec())),
+            );
+        }
+        for path in self.offer.files.keys() {
+            let mut starts = (0..path.len()).filter(|&at| at == 0 || path[at - 1] == b'/');
+            let is_unwanted = |at: usize| {
+                folders.get(&path[..at]).is_some_and(|own| unwanted.matches(&[own, &path[at..]].concat()))
+            };
+            overlap.excluded.extend(starts.any(is_unwanted).then(|| path.clone()));
+        }
+        Ok(())
     }
 
     /// Whether the offer has every file of this folder, with the same path and bytes. Where the source is known to have

@@ -127,7 +127,7 @@ impl Ruling {
                  on dropped samples again, give each its own --as-new PATH",
             ),
             Question::Excluded => (
-                "is excluded from the job's source that holds it",
+                "is excluded from the job's source that holds it, or lies in a copy of one that would not train on it",
                 "leave such files out with --exclude GLOB, or take them with --as-new GLOB",
             ),
             Question::Equal => (

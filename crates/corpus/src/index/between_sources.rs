@@ -1,4 +1,4 @@
-//! Finds a file that two sources of a mixture both have, as when one's folder holds the other's.
+//! The checks that need all sources of a mixture.
 
 use rustc_hash::FxHashMap;
 
@@ -13,6 +13,24 @@ use crate::{
 };
 
 pub fn find(sources: &Sources, parts: &[Part]) -> Result<Option<Doubt>, CorpusError> {
+    Ok(shared_file(sources, parts)?.or_else(|| other_tokens(parts)))
+}
+
+/// A trainer gets bare bytes, and reads those of all sources as one type.
+fn other_tokens(parts: &[Part]) -> Option<Doubt> {
+    let mut widths = parts.iter().filter_map(|part| match part.manifest.origin() {
+        Origin::Files(files) => Some((&part.name, files.findings.token_bytes?.get())),
+        _ => None,
+    });
+    let (first, bytes) = widths.next()?;
+    let (name, other) = widths.find(|it| it.1 != bytes)?;
+    let [ours, theirs] = [other, bytes].map(|it| format!("{it} bytes, such as uint{}", 8 * it));
+    let problem = format!("has tokens of {ours}, and the source {first} of {theirs}");
+    Some(Doubt::new(DoubtKind::TwoWidths, format!("the source {name}"), problem))
+}
+
+/// As when one source's folder holds another's.
+fn shared_file(sources: &Sources, parts: &[Part]) -> Result<Option<Doubt>, CorpusError> {
     let roots = Vec::from_iter(sources.iter().map(|it| root_of(&it.location)));
     let mut owners = FxHashMap::default();
     for (part, root) in parts.iter().zip(&roots) {
