@@ -30,6 +30,7 @@ if [ -z "${RESHUFFLE_DIR:-}" ]; then
         # A job that was requeued finds its samples under this name. If another user has taken it, any other will do.
         mkdir -p -m 700 "$RESHUFFLE_DIR" 2>/dev/null
         [ ! -L "$RESHUFFLE_DIR" ] && [ -O "$RESHUFFLE_DIR" ] || RESHUFFLE_DIR=$(mktemp -d "$RESHUFFLE_DIR.XXXXXX") || exit
+        export RESHUFFLE_STAGING=${RESHUFFLE_STAGING:-$RESHUFFLE_DIR/.staged}
         trap : TERM USR1 USR2; trap "rm -rf \"\$RESHUFFLE_DIR\"" EXIT; "$@"' task)
 fi
 

@@ -107,6 +107,11 @@ def test_the_validation_split_is_checked_like_the_rest(folder, files, word):
     assert indexed(folder, "--validation", "val", "--train-on", "val")[0] == 1
 
 
+def test_a_copy_of_a_held_out_shard_is_refused(folder):
+    write(folder, {"a.jsonl": LINE, "a.jsonl.gz": gzip.compress(LINE), "b.jsonl": LINE})
+    assert_refused(["index", folder, "--validation", "a.jsonl"], "a.jsonl.gz is a copy")
+
+
 def test_the_validation_split_has_the_shards_that_its_list_gives_it(folder):
     splits = {"split_parts": {"train": ["b.tar"], "val": ["val/{x,y,z}.tar"]}, "exclude": ["val/y.tar"]}
     write(folder, {"b.tar": TAR, "val/x.tar": TAR, "val/y.tar": TAR, ".nv-meta/split.json": splits})

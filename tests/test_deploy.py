@@ -102,6 +102,17 @@ def test_a_warning_to_every_process_of_the_batch_scripts_step_ends_none(tmp_path
     assert (tmp_path / "trained").exists()
 
 
+def test_the_batch_script_deletes_what_it_has_staged(tmp_path):
+    stand_ins = {"srun": 'shift 2; exec "$@"', "reshuffle": 'mkdir "${RESHUFFLE_STAGING:?}" && echo $RESHUFFLE_STAGING'}
+    for name, script in stand_ins.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    variables = {"SLURM_JOB_ID": "7", "LOCAL_DISK": str(tmp_path), "RESHUFFLE_INSECURE": "1"}
+    environment = variables | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    staged = subprocess.check_output(["bash", DEPLOY / "train.sbatch"], env=environment, text=True).strip()
+    assert (staged.startswith(str(tmp_path)), os.path.exists(staged)) == (True, False)
+
+
 def test_the_batch_script_takes_another_folder_if_its_name_is_taken(tmp_path):
     stand_ins = {"srun": 'shift 2; exec "$@"', "reshuffle": 'stat -c "%F %a %n" "$RESHUFFLE_DIR"'}
     for name, script in stand_ins.items():

@@ -157,8 +157,8 @@ def drop_a_row_that_was_indexed_with_other_columns(tmp_path, folder, *flags, is_
         read(job, 0)
         change(job, "drop", "--keys", tmp_path / "keys")
         assert len(read(job, 1)) == len(read(job, 2)) == 19
-        with bug_shows():
-            assert [it for it in texts if not holders(tmp_path / "cache", [it.encode()])] == [texts[3]]
+        gone = texts if is_old and flags else [texts[3]]  # nothing says where that copy has the row
+        assert [it for it in texts if not holders(tmp_path / "cache", [it.encode()])] == gone
 
 
 @pytest.mark.parametrize("is_old", [False, True])
@@ -310,3 +310,20 @@ def test_a_machine_that_has_only_indexed_erases_its_copies(
         train(site.machines, epoch, samples)
     assert not holders(tmp_path / "caches", gone)
     finish(site.machines)
+
+
+def test_a_spare_keeps_no_sample_of_an_earlier_launch(site, tmp_path, folder):
+    texts = [json.dumps({"text": random.Random(it).randbytes(24).hex()}).encode() for it in range(20)]
+    (folder / "x.jsonl").write_bytes(b"\n".join(texts))
+    corpus = {f"x.jsonl#{number}": text for number, text in enumerate(texts)}
+
+    def start(host, machines="1:2"):
+        line = ["--corpus", folder, "--readers", 2, "--machines", machines, "--head", "127.0.0.1"]
+        return site.start(host, *line, XDG_CACHE_HOME=tmp_path / f"{host}-home")
+
+    train([first := start("b", 1)], 0, corpus)
+    finish([first])
+    assert all(holders(tmp_path / it, texts) for it in ("b", "b-home"))
+    train([start("a"), start("c")], 0, corpus)
+    start("b").await_line("is a spare")
+    wait_until(lambda: not any(holders(tmp_path / it, texts) for it in ("b", "b-home")), "they are gone")

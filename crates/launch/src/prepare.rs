@@ -223,6 +223,8 @@ impl Launch {
                             "all places in the launch are still held, so this machine is a spare; it takes that of a \
                              machine that stays lost",
                         );
+                        meeting.attendee.report(Stage::Spare);
+                        self.delete_samples_of_earlier_launches();
                     }
                     meeting.attendee.report(Stage::Spare);
                     (awaited, to_prepare) = (None, None);

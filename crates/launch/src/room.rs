@@ -20,11 +20,12 @@ use reshuffle_corpus::{
 use reshuffle_plan::{DiskLimit, JobSpec};
 use reshuffle_program::{
     flags::JobFlags,
+    job_corpus::added_extension,
     logging,
     pinning::{self, ManifestPlace},
     units::show_bytes,
 };
-use reshuffle_store::{Disk, FolderDisk, MemoryDisk, file_system_of};
+use reshuffle_store::{Disk, File, FolderDisk, MemoryDisk, file_system_of};
 use reshuffle_wire::access::Role;
 use reshuffle_worker::WorkerRecord;
 use serde::{Deserialize, Serialize};
@@ -300,6 +301,36 @@ impl Launch {
             // A withdrawn sender's last write may hold this up, and so may a dead process's lease.
             Signals::kept_from_threads(|| reshuffle_threads::spawn(move || delete_unused_copies(&folders)));
         }
+    }
+
+    /// A spare runs no node, and so would never erase the samples that the job drops. Its worker keeps only its record.
+    pub(super) fn delete_samples_of_earlier_launches(&self) {
+        if self.args.job.grid.key().is_none() {
+            return;
+        }
+        let worker = self.folder.node_dir(Role::Worker);
+        let empty = || {
+            let disk = FolderDisk::open(&worker)?;
+            [File::Index, File::Data].into_iter().try_for_each(|it| disk.set_len(it, 0))?;
+            anyhow::Ok(disk.sync_all()?)
+        };
+        if let Some(Err(error)) = worker.is_dir().then(empty) {
+            logging::warning(&format!(
+                "samples that are dropped will stay in {}: {error:#}",
+                worker.display()
+            ));
+        }
+        let own = self.staging_folders();
+        let additions = self.folder.changed_job().map_or(&[][..], JobSpec::additions);
+        let is_the_jobs = |path: &PathBuf| {
+            own.iter().any(|it| it.file_name() == path.file_name())
+                || additions
+                    .iter()
+                    .any(|it| path.extension().is_some_and(|end| *end == *added_extension(it.digest)))
+        };
+        let roots = [self.staging_root(), default_staging_root()];
+        let folders = roots.iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path());
+        delete_unused_copies(&Vec::from_iter(folders.filter(is_the_jobs)));
     }
 
     /// The machine may have staged a share before it lost its automatic sender, or in an earlier launch.

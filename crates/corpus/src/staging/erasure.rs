@@ -20,6 +20,7 @@ use super::{
     contents::Reading,
     folder::{entries, is_unfinished, open_erasure_lock},
     other_copies::{OtherCopies, Version, version_of},
+    users,
 };
 use crate::{CorpusError, Manifest, formats::Partitioning, locate, manifest::Origin, source::File};
 
@@ -35,6 +36,8 @@ pub struct Erasure {
     other_copies: OtherCopies,
     /// Each takes a pass over its manifest's paths.
     partitionings: FxHashMap<[u8; 32], Partitioning>,
+    /// Whether any of the samples is staged, and not read in place.
+    has_rows: bool,
     clean_folders: FxHashMap<PathBuf, SystemTime>,
     clean_copies: FxHashMap<PathBuf, Version>,
     locks: FxHashMap<PathBuf, fs::File>,
@@ -44,6 +47,7 @@ impl Erasure {
     /// Forgets its samples, and keeps its locks.
     pub fn clear(&mut self) {
         (self.ranges, self.other_copies, self.clean_folders, self.clean_copies) = Default::default();
+        (self.partitionings, self.has_rows) = Default::default();
     }
 
     /// For one that is new, or has just been cleared.
@@ -59,8 +63,11 @@ impl Erasure {
         let end = place.offset + entry.size;
         let name = match files.staged_file(&file.path) {
             Some(staged) => {
-                let partitioning =
-                    self.partitionings.entry(manifest.digest()).or_insert_with(|| files.partitioning());
+                self.has_rows = true;
+                let partitioning = self.partitionings.entry(manifest.digest()).or_insert_with(|| {
+                    self.other_copies.note_the_copies_of(manifest);
+                    files.partitioning()
+                });
                 let reading = Reading::of(&file, files.context(partitioning), &files.compressor);
                 self.other_copies.add(
                     &staged.file,
@@ -153,10 +160,16 @@ impl Erasure {
             });
             errors.extend(unless_gone(outcome).err().map(CorpusError::writing(&path)));
         }
+        // Nothing shows where the samples lie in these, and they can be staged again.
+        let unknown = if self.has_rows { self.other_copies.unknown_in(folder) } else { Vec::new() };
+        let are_kept = !unknown.is_empty() && users::may_be_in_use(folder);
+        for path in unknown.iter().filter(|_| !are_kept) {
+            errors.extend(unless_gone(fs::remove_file(path)).err().map(CorpusError::writing(path)));
+        }
         // Whoever stages makes the lock first.
         if has_unfinished && folder.join("lock").exists() {
             StagingFolder::new(folder).remove_abandoned()?;
-        } else if is_settled && errors.len() == errors_before {
+        } else if is_settled && !are_kept && errors.len() == errors_before {
             self.clean_folders.insert(folder.into(), changed_at);
         }
         Ok(())

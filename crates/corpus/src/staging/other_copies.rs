@@ -1,5 +1,6 @@
 //! Finds dropped samples in copies that the job's manifests do not name, through the lists of their [contents].
-//! The copies of 0.3.0 and before have none, so the manifests in the user's cache are searched too.
+//! The copies of 0.3.0 and before have none, so the manifests in the user's cache are searched too. A copy that
+//! none of those has may hold anything.
 
 use std::{
     ffi::OsString,
@@ -10,12 +11,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     StagingFolder,
     contents::{self, Mark, Reading, mark_of},
-    folder::{MIRROR_EXTENSION, entries},
+    folder::{COPY_EXTENSION, MIRROR_EXTENSION, entries},
 };
 use crate::{
     Manifest,
@@ -29,6 +30,8 @@ pub struct OtherCopies {
     /// By [`contents::id_of`] the file.
     dropped: FxHashMap<u128, Dropped>,
     searched: FxHashMap<PathBuf, Version>,
+    /// The names of the copies that some manifest has.
+    described: FxHashSet<OsString>,
 }
 
 struct Dropped {
@@ -99,6 +102,31 @@ impl OtherCopies {
         Ok(ranges.into_iter().map(|range| (name.into(), range)).collect())
     }
 
+    pub fn note_the_copies_of(&mut self, manifest: &Manifest) {
+        manifest.parts().iter().for_each(|it| self.note_the_copies_of(&it.manifest));
+        if let Origin::Files(files) = manifest.origin() {
+            let anywhere = StagingFolder::new(Path::new(""));
+            self.described.extend(files.staged.iter().map(|it| anywhere.path_of(&it.copy).into()));
+        }
+    }
+
+    /// The staged copies in this folder whose samples neither a list nor a manifest tells.
+    pub fn unknown_in(&self, folder: &Path) -> Vec<PathBuf> {
+        // A list is there before its copy, so it is looked for afterwards.
+        let is_a_copy = |path: &PathBuf| {
+            let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
+            path.extension().is_some_and(|it| it == COPY_EXTENSION)
+                && stem.len() == 32
+                && stem.iter().all(u8::is_ascii_hexdigit)
+        };
+        let mut copies = Vec::from_iter(entries(folder).filter(is_a_copy));
+        let listed = FxHashSet::from_iter(entries(folder).filter_map(|it| Some(contents::subjects(&it)?.0)));
+        copies.retain(|it| {
+            !listed.contains(it) && !self.described.contains(it.file_name().unwrap_or_default())
+        });
+        copies
+    }
+
     /// Searches each manifest once.
     pub fn find_new(&mut self, on_progress: &dyn Fn()) -> Vec<Place> {
         let mut places = Vec::new();
@@ -109,6 +137,7 @@ impl OtherCopies {
                 && self.searched.insert(path.clone(), version) != Some(version)
                 && let Ok(manifest) = Manifest::open(&path)
             {
+                self.note_the_copies_of(&manifest);
                 places.extend(self.search(&manifest, on_progress));
             }
         }

@@ -53,10 +53,7 @@ pub fn find_linked(corpus: &Vetting) -> Option<Doubt> {
 pub fn find(corpus: &Vetting) -> Verdict {
     let mut namesakes = BTreeMap::<_, Vec<_>>::new();
     for file in corpus.shards().filter(|file| !corpus.is_waived(&file.path)) {
-        namesakes
-            .entry((corpus.validation.matches(&file.path), original_name(&file.path)))
-            .or_default()
-            .push(file);
+        namesakes.entry(original_name(&file.path)).or_default().push(file);
     }
     for files in namesakes.values().filter(|files| files.len() > 1) {
         if files.iter().all(|file| corpus.accepted.contains(&file.path)) {

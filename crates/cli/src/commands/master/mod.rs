@@ -149,6 +149,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         config,
         corpus,
         knows_its_job: false,
+        has_indexed: false,
         is_supervised,
         moved_from: args.corpus.moved_from.place()?,
     };
@@ -190,6 +191,7 @@ struct MasterNode {
     corpus: Option<GivenCorpus>,
     /// The master's corpus has been held against a record.
     knows_its_job: bool,
+    has_indexed: bool,
     is_supervised: bool,
     moved_from: Option<ManifestPlace>,
     indexer: Indexer,
@@ -205,10 +207,12 @@ impl MasterNode {
         self.knows_its_job = saved.holder.record().is_some();
         let goes_by_the_corpus =
             self.config.launch.is_some() || self.config.job.is_none() && !self.knows_its_job;
-        if goes_by_the_corpus && self.config.expected.corpus.is_none() {
+        if goes_by_the_corpus && !self.has_indexed {
             self.config.expected.earlier_corpora = corpus.digests_under_earlier_versions();
             match corpus.index_or_recall() {
-                Ok(manifest) => self.config.expected.corpus = Some(manifest.digest()),
+                Ok(manifest) => {
+                    (self.config.expected.corpus, self.has_indexed) = (Some(manifest.digest()), true)
+                }
                 Err(error) if !may_be_the_corpus_of_a_job(&error) => {
                     return Err(Exit::Fatal(error.to_string()));
                 }
