@@ -86,7 +86,7 @@ impl Move {
 /// Whether links, and the name of a manifest that was set aside, lead both to one file. It need not exist.
 fn is_one_place(one: &ManifestPlace, other: &ManifestPlace) -> Result<bool, LookFailure> {
     let resolved = |place: &ManifestPlace| {
-        Ok(match place.through_links().pop().expect("a manifest has a place") {
+        Ok(match place.home().map_err(|error| failure_of(&error))? {
             ManifestPlace::Path(path) => {
                 let folder = path.parent().and_then(|it| it.canonicalize().ok());
                 folder
