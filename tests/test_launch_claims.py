@@ -206,7 +206,9 @@ def test_new_machines_wait_for_a_launch_that_etcd_has_just_forgotten(site, etcd,
         assert "to stand still" in new.log.read_text()
 
 
-def test_an_earlier_launch_stays_paused_though_it_is_the_first_to_reach_an_empty_etcd(site, etcd, line, tmp_path):
+def test_an_earlier_launch_stays_paused_though_it_is_the_first_to_reach_an_empty_etcd(
+    site, etcd, line, tmp_path
+):
     old = start(site, "a", 0, line.address, saver("old"), machines=1)
     await_saves(tmp_path, "old", 1)
     line.is_cut = True
@@ -222,7 +224,9 @@ def test_an_earlier_launch_stays_paused_though_it_is_the_first_to_reach_an_empty
         assert "goes on" not in old.log.read_text()
 
 
-def test_what_a_killed_run_and_its_keeper_have_left_does_not_save_after_a_launch_elsewhere(site, etcd, tmp_path):
+def test_what_a_killed_run_and_its_keeper_have_left_does_not_save_after_a_launch_elsewhere(
+    site, etcd, tmp_path
+):
     old = start(site, "a", 0, etcd.url, saver("old"), machines=1)
     await_saves(tmp_path, "old", 1)
     processes, keeper = old.processes(), old.nodes()["keep-command"]

@@ -65,8 +65,8 @@ class Fleet:
             None,
             f"ip link set lo up; ip link set br0 address 02:00:00:00:01:00; ip addr add {BRIDGE}/24 dev br0",
         )
-        etcd = Etcd(self.folder / "etcd", host=BRIDGE, prefix=self.network.prefix(None))
-        self.flags += ["--etcd", etcd.url]
+        etcd = Etcd(self.folder / "etcd", prefix=self.network.prefix(None))
+        self.flags += ["--etcd", etcd.url.replace("127.0.0.1", BRIDGE)]
         return etcd
 
     def _add_mixes(self, epoch_samples: int) -> Mixes:

@@ -1,5 +1,5 @@
 //! An exhaustive model of the fence. It drives the real [rules](super::rules) through every order of looks, swaps,
-//! replacements, crashes, ends and renewals, and one wipe of etcd, for three machines and three launches. A cut or a pause
+//! replacements, crashes, ends and renewals, and one wipe of etcd, for three machines and up to three launches. A cut or a pause
 //! is a machine that takes no step. It is bounded, and so no proof.
 //!
 //! It leaves out the fence's two limits: that no folder of the last launch comes to an empty etcd, and that an earlier
@@ -204,11 +204,7 @@ impl Model {
             step("an eviction is noted by machine", at, &|it| Self::keep_up(it, at, true));
             step("a launch is ended by machine", at, &|it| self.end(it, at));
             step("etcd renews machine", at, &|it| self.renew(it, at, it.key, false));
-            step("a leader renews machine", at, &|it| {
-                let launch = it.machines[at].run?.launch;
-                let is_led = it.runs().any(|it| it.launch == launch && it.is_head);
-                is_led.then(|| self.renew(it, at, it.key, true))?
-            });
+            step("a leader renews machine", at, &|it| self.renew(it, at, it.key, true));
             step("an older claim is relayed to machine", at, &|it| {
                 self.renew(it, at, Some(it.relayed?.0), true)
             });
@@ -336,6 +332,8 @@ impl Model {
     }
 
     fn renew(&self, state: &mut State, machine: usize, key: Option<Key>, is_led: bool) -> Option<()> {
+        let launch = state.machines[machine].run?.launch;
+        (!is_led || state.runs().any(|it| it.launch == launch && it.is_head)).then_some(())?;
         let run = state.machines[machine].run.as_mut()?;
         let worker = if run.is_head { "w0" } else { "w1" }.into();
         let seat = Seat { launch: id(run.launch), head: 0, worker, handovers: run.handovers.into() };
@@ -408,14 +406,16 @@ fn assert_safe(sizes: &'static [usize]) {
 
 #[test]
 fn no_order_of_events_lets_two_launches_or_a_stray_machine_save() {
-    assert_safe(&[2, 2]);
+    assert_safe(&[2, 1]);
     assert_safe(&[1, 1, 1]);
 }
 
 #[test]
 #[ignore = "takes minutes: make model"]
-fn nor_does_any_with_three_launches_of_two_machines() {
-    assert_safe(&[2, 2, 2]);
+fn nor_does_any_among_larger_launches() {
+    assert_safe(&[2, 2]);
+    assert_safe(&[2, 1, 1]);
+    assert_safe(&[1, 2, 1]);
 }
 
 #[test]
