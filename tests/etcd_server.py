@@ -19,16 +19,15 @@ class Etcd:
     def __init__(self, folder, *flags, scheme="http", peers=None, prefix=()):
         """`peers` gives the peer URL of each member of a cluster, by the name of its folder.
 
-        With a `prefix`, it runs in that network namespace, and listens on all its addresses.
+        With a `prefix`, it runs in that network namespace.
         """
         self.folder, self._prefix = folder, prefix
         self.url = f"{scheme}://127.0.0.1:{free_port()}"
         peers = peers or {folder.name: f"http://127.0.0.1:{free_port()}"}
         peer, members = peers[folder.name], ",".join(f"{name}={url}" for name, url in peers.items())
-        listens_at = self.url.replace("127.0.0.1", "0.0.0.0") if prefix else self.url
         self._argv = [
             *(*prefix, _program("etcd"), "--data-dir", folder, "--log-level", "error"),
-            *("--listen-client-urls", listens_at, "--advertise-client-urls", self.url),
+            *("--listen-client-urls", self.url, "--advertise-client-urls", self.url),
             *("--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer),
             *("--name", folder.name, "--initial-cluster", members, *flags),
         ]

@@ -1,13 +1,16 @@
 """The machines of one elastic job, and a scheduler that launches it again when it has ended."""
 
 import json
+import subprocess
+import sys
 import time
 import zlib
 from argparse import Namespace
 from collections.abc import Callable
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from cluster import TORCHRUN, GaveUp, Machine, Network, Site, write_corpus
+from cluster import TORCHRUN, GaveUp, Machine, Network, Process, Site, write_corpus
 from etcd_server import Etcd
 
 from .judge import Event, Mixes
@@ -66,7 +69,13 @@ class Fleet:
             f"ip link set lo up; ip link set br0 address 02:00:00:00:01:00; ip addr add {BRIDGE}/24 dev br0",
         )
         etcd = Etcd(self.folder / "etcd", prefix=self.network.prefix(None))
-        self.flags += ["--etcd", etcd.url.replace("127.0.0.1", BRIDGE)]
+        # It listens only on the bridge's loopback.
+        forward = f"Tap(({BRIDGE!r}, 2379), ('127.0.0.1', {urlsplit(etcd.url).port}))"
+        argv = [sys.executable, "-c", f"import sys; from faults.tap import Tap; {forward}; sys.stdin.read()"]
+        self.network.holders["etcd"] = Process(
+            [*self.network.prefix(None), *argv], stdin=subprocess.PIPE, cwd=Path(__file__).parents[1]
+        )
+        self.flags += ["--etcd", f"http://{BRIDGE}:2379"]
         return etcd
 
     def _add_mixes(self, epoch_samples: int) -> Mixes:

@@ -423,7 +423,10 @@ impl<'a> Session<'a> {
             self.outsiders.update(&reports);
             self.attendee.report_outsiders(self.outsiders.clone());
         }
-        let cause = reports.iter().filter(|it| it.leads).find_map(|it| it.should_leave.clone());
+        let cause = reports
+            .iter()
+            .filter(|it| it.leads && !it.is_worker_silent)
+            .find_map(|it| it.should_leave.clone());
         if self.start.lets_machines_leave && (cause.is_some() || self.cause_to_leave.is_some()) {
             self.attendee.set_asks_to_leave(cause.is_some());
             self.cause_to_leave = cause.or(self.cause_to_leave.take());

@@ -440,7 +440,7 @@ pub struct Start {
     pub is_head: bool,
     /// Present if it has come after the start. Any master among its roles is that of the machine whose place it takes.
     pub joining: Option<JoiningId>,
-    /// The machine takes the place of a machine that is only silent, and whose worker may still run.
+    /// The machine takes the place of a machine whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,
     /// The machine has been a member in this elastic launch, so it stays out if an operator has removed it.

@@ -215,7 +215,9 @@ impl Running {
                 candidates.find(|name| !self.names.contains_key(name)).expect("candidates never run out")
             }
         };
-        let succeeds_another = predecessor.is_some_and(|machine| !machine.is_gone(now));
+        // One that has said that it leaves may still have a worker, of which the masters say that it should.
+        let succeeds_another =
+            predecessor.is_some_and(|it| !it.is_gone(now) || it.asks_to_leave_since.is_some());
         let former_self = predecessor.filter(|it| self.has_the_folder_of(it, arrival));
         let returns = is_elastic && former_self.is_some_and(|it| it.was_a_member(arrival));
         let is_removed = |it: &&Participant| {
