@@ -2,6 +2,7 @@
 
 use std::{
     cell::RefCell,
+    collections::BTreeMap,
     rc::Rc,
     sync::{
         Arc,
@@ -11,11 +12,12 @@ use std::{
 };
 
 use bytes::Bytes;
+use reshuffle_marks::mark;
 use reshuffle_node::{Action, Exit, LinkId, Machine, Outbox, Time};
 use reshuffle_plan::Portion;
 use reshuffle_store::MemoryDisk;
 use reshuffle_wire::{
-    control::{Release, ToMaster},
+    control::{FromMaster, Order, Release, ToMaster},
     local::{Entry, Holding, Lease, LocalRank, Refusal, Request, Response, SliceHeader},
     message,
 };
@@ -288,19 +290,35 @@ impl Machine for Trainer {
     }
 }
 
-/// Sends each of its requests once, to a master that may or may not lead.
-pub struct Operator(pub Rc<RefCell<Vec<(Host, ToMaster)>>>);
+/// Sends each of its requests to a master that may or may not lead, and again only if it was overtaken.
+pub struct Operator {
+    unsent: Rc<RefCell<Vec<(Host, ToMaster)>>>,
+    unanswered: BTreeMap<LinkId, (Host, ToMaster)>,
+}
+
+impl Operator {
+    pub fn new(unsent: Rc<RefCell<Vec<(Host, ToMaster)>>>) -> Self {
+        Self { unsent, unanswered: BTreeMap::new() }
+    }
+}
 
 impl Machine for Operator {
-    fn receive(&mut self, _: Time, link: LinkId, _: Bytes, out: &mut Outbox) {
+    fn receive(&mut self, _: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
+        let is_overtaken = matches!(message::decode(&body), Ok(FromMaster { order: Order::Overtaken, .. }));
+        mark!("a change of members is overtaken", is_overtaken);
+        self.unsent.borrow_mut().extend(self.unanswered.remove(&link).filter(|_| is_overtaken));
         out.actions.push(Action::Close(link));
     }
 
-    fn closed(&mut self, _: Time, _: LinkId, _: &mut Outbox) {}
+    fn closed(&mut self, _: Time, link: LinkId, _: &mut Outbox) {
+        self.unanswered.remove(&link);
+    }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        for (master, request) in self.0.take() {
-            send(dial(&master.to_string(), out), &request, out);
+        for (master, request) in self.unsent.take() {
+            let link = dial(&master.to_string(), out);
+            send(link, &request, out);
+            self.unanswered.insert(link, (master, request));
         }
         now + Duration::from_secs(3600)
     }

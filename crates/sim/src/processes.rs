@@ -183,7 +183,7 @@ impl World {
                     Box::new(Validator::new(trainer, worker, folder, launcher, self.random.fork()))
                 }
             }
-            Host::Operator => Box::new(Operator(self.requests.clone())),
+            Host::Operator => Box::new(Operator::new(self.requests.clone())),
             Host::Impostor(_) => return Ok(()),
         };
         self.processes.insert(host, Process::new(Some(machine)));

@@ -252,8 +252,14 @@ impl Job {
     }
 
     pub fn confirms(&mut self, master: usize, request: ToMaster) -> bool {
-        self.request(master, request);
-        assert!(self.run_until(11, |job| job.answer.is_some()), "the operator gets no answer");
+        // As the command does, it asks again if the master has meanwhile learnt of another change.
+        for _ in 0..2 {
+            self.request(master, request.clone());
+            assert!(self.run_until(11, |job| job.answer.is_some()), "the operator gets no answer");
+            if self.answer != Some(Order::Overtaken) {
+                break;
+            }
+        }
         matches!(self.answer, Some(Order::Status(_)))
     }
 
