@@ -114,7 +114,7 @@ situations! {
     a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed:
         28_519, "a failed opening of a store tears a copy";
     a_lease_that_was_given_up_for_other_members_stays_revoked_when_the_members_change_back:
-        11_220_000_763, "all ranks ask for their epoch again after the members have changed";
+        11_220_001_790, "all ranks ask for their epoch again after the members have changed";
     a_wiped_worker_may_hear_what_its_trainers_hold_before_it_hears_of_its_launch:
         1_750_009_714, "a worker hears what its trainers hold before it hears of its launch";
     a_read_in_an_early_start_does_not_wait_long_behind_other_fetches:
