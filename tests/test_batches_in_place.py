@@ -3,7 +3,7 @@
 import gc
 import multiprocessing
 from functools import partial
-from itertools import islice, pairwise
+from itertools import islice, pairwise, product
 
 import pytest
 import torch
@@ -116,3 +116,26 @@ def test_a_fork_goes_on_from_where_the_threads_were_reading(up, corpus):
     child.join(PATIENCE_S)
     assert child.exitcode == 0
     go_on()
+
+
+@pytest.mark.parametrize(
+    ("way", "tail"),
+    [
+        *product(["batch_size", "batch_sampler"], ["drop", "pad", "uneven"]),
+        ("sampler after batch_size", "drop"),
+    ],
+)
+def test_threads_read_to_the_end_of_any_kind_of_share_in_a_job_with_readers(up, corpus, tail, way):
+    def read(threads, **options):
+        state = dataset_at(cluster, tail=tail, discard=False).state_dict(16) if "after" in way else {}
+        dataset = Dataset(cluster.socket("w0"), tail=tail, discard=False, threads=threads)
+        sizes = {"batch_size": 16} if way == "batch_size" else {"batch_sampler": dataset.batch_sampler(16)}
+        dataset.load_state_dict(state)
+        dataset.set_epoch(0)
+        return DataLoader(dataset, **sizes, **options)
+
+    cluster = up(1, "--readers", 4)
+    (keys := cluster.run / "keys").write_text("\n".join(sorted(corpus)[:3]))
+    cluster.command("corpus", "drop", "--keys", keys)
+    expected = [pair for batch in read(threads=0, collate_fn=list) for pair in batch]
+    assert pairs_in(read(threads=3, collate_fn=collate_buffer)) == expected != []
