@@ -8,17 +8,20 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from as_saved import only_as_saved
-from open_bugs import bug_shows
 from test_stamps import assert_each_once, drop, lose_a_batchs_worth, read, start
 from test_unstepped_batches import resume_an_old_checkpoint
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
-def test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped(up, tmp_path):
+def test_a_sum_of_lengths_is_refused_once_a_batchs_worth_was_dropped(up, tmp_path):
+    """It is also what a loop behind a prefetcher would give for 54 steps."""
     dataset = lose_a_batchs_worth(up, tmp_path)
-    with bug_shows():
-        assert dataset.state_dict(sum(map(len, islice(DataLoader(dataset, 4), 55))))["trained"] == 55 * 4
+    assert sum(map(len, islice(DataLoader(dataset, 4), 55))) == 54 * 4
+    with pytest.raises(reshuffle.PositionUnknown, match=r"state_dict\(batches=N\)"):
+        dataset.state_dict(54 * 4)
+    assert [dataset.state_dict(batches=it)["trained"] for it in (54, 55)] == [54 * 4, 55 * 4]
+    assert [dataset.state_dict(it * 4)["trained"] for it in (50, 55)] == [50 * 4, 55 * 4]
 
 
 def test_a_state_of_0_3_0_holds_in_an_epoch_that_was_begun_anew_after_a_drop(up, tmp_path):

@@ -380,12 +380,6 @@ def lose_a_batchs_worth(up, tmp_path):
     return dataset
 
 
-def test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_was_dropped(up, tmp_path):
-    dataset = lose_a_batchs_worth(up, tmp_path)
-    assert sum(map(len, islice(DataLoader(dataset, 4), 55))) == 54 * 4
-    assert dataset.state_dict(54 * 4)["trained"] == 54 * 4
-
-
 @pytest.mark.parametrize("workers", [2, 1])
 def test_with_rounds_trainers_with_no_group_resume_from_unequal_counts(up, workers):
     job = up(workers, "--readers", 4, "--rounds", 2)

@@ -16,7 +16,6 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, in_parallel, run_group, torchrun, wait_until, write_corpus
-from open_bugs import bug_shows
 from reshuffle.torch import Dataset, ImageFolder, ValidationDataset, ValidationImageFolder, ValidationLoader
 from test_dataset import keys_of as keys_in
 from test_elastic import leave_only
@@ -282,10 +281,9 @@ def test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops(predict)
 
 
 @pytest.mark.filterwarnings("ignore")
-def test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields(predict):
-    predicted = predict(lambda numbers: as_a_bag([it for it in numbers if it % 4]))
-    with bug_shows():
-        assert predicted.metrics["test_loss"] == pytest.approx(33 / 7)
+def test_the_trainer_refuses_a_batch_of_unequal_fields_from_which_a_collator_has_dropped_samples(predict):
+    with pytest.raises(ValueError, match=r'its weight in the loss is not known.*on_error="skip"'):
+        predict(lambda numbers: as_a_bag([it for it in numbers if it % 4]))
 
 
 @pytest.mark.filterwarnings("ignore")
