@@ -3,6 +3,7 @@
 import io
 import json
 import logging
+import signal
 from collections import Counter
 from functools import partial
 from itertools import islice
@@ -15,7 +16,8 @@ from torch.utils.data import ConcatDataset, DataLoader, Subset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
-from cluster import run_group
+from cluster import in_parallel, run_group, write_corpus
+from open_bugs import bug_shows
 from reshuffle.torch import Dataset, EpochLoader, ImageFolder, Stream, ValidationDataset, ValidationLoader
 from streams import flat, slice_keys
 from wrappers import ahead
@@ -53,6 +55,21 @@ def expected(batches, bad, on_error):
         good = [it for it in batch if it not in bad] or [next(it for it in others if it not in bad)]
         result.append(good if on_error == "skip" else [good[0] if it in bad else it for it in batch])
     return result
+
+
+def readers_in(job):
+    """Each reader's keys of epoch 0, in order."""
+    part, readers = job.epoch(0)["w0"], {}
+    cells = [it for it in part._table.cells if it not in part._table.holes]
+    for cell, key in zip(cells, part.keys, strict=True):
+        readers.setdefault(cell % len(part._table.readers), []).append(key)
+    return readers.values()
+
+
+def from_the_same_reader(batches, bad, readers):
+    """What the guide promises under "replace" in a job with readers."""
+    others = {key: [*keys[at:], *keys[:at][::-1]] for keys in readers for at, key in enumerate(keys)}
+    return [[next(it for it in others[key] if it not in bad) for key in batch] for batch in batches]
 
 
 def in_eights(keys):
@@ -125,7 +142,10 @@ def test_states_are_those_of_a_clean_corpus_and_resume_exactly(up, on_error, fla
     clean, clean_states = run(open_loader([]))
     bad = [*(flat(clean)[it] for it in BAD), *clean[-1]]
     batches, states = run(open_loader(bad))
-    assert (batches, states) == (expected(clean, bad, on_error), clean_states)
+    wanted = expected(clean, bad, on_error)
+    if flags and on_error == "replace":
+        wanted = from_the_same_reader(clean, bad, readers_in(job))
+    assert (batches, states) == (wanted, clean_states)
     for step in 2, 3, len(batches) - 1:
         (loader := open_loader(bad)).load_state_dict(states[step - 1])
         loader.set_epoch(0)
@@ -431,3 +451,56 @@ def compare_keys_in_a_split_model(bad, _rank, socket):
 def test_each_rank_of_a_split_model_knows_the_keys_of_every_machines_batches(up, corpus, tmp_path):
     check = partial(compare_keys_in_a_split_model, set(filter(is_seventh, corpus)))
     run_group(tmp_path, check, list(map(up(2).socket, ["w0", "w0", "w1"])))
+
+
+def global_batches(job, ranks, bad, on_error, global_batch, kind=Dataset):
+    def read(rank):
+        dataset = open_dataset(job, bad, on_error, kind, local=(rank, ranks))
+        loader = DataLoader(dataset, batch_sampler=dataset.batch_sampler(global_batch))
+        dataset.set_epoch(0)
+        return list(loader)
+
+    return [Counter(flat(parts)) for parts in zip(*in_parallel(read, range(ranks)), strict=True)]
+
+
+@pytest.mark.parametrize("kind", [Dataset, Subclass])
+def test_replacements_leave_the_global_batches_the_same_on_any_ranks(up, corpus, kind):
+    job, bad = up(1, "--readers", 4), sorted(corpus)[::7]
+    alone, *others = (global_batches(job, it, bad, "replace", 12, kind) for it in (1, 3, 4))
+    assert others == [alone] * 2
+    assert set(flat(alone)) == set(corpus).difference(bad)
+
+
+def test_skips_leave_the_global_batches_the_same_though_a_ranks_whole_part_is_bad(up, tmp_path):
+    bad = sorted(write_corpus(tmp_path / "even", 100, 200))[::7]
+    job = up(1, "--readers", 4, corpus=tmp_path / "even")
+    alone, apart = (global_batches(job, it, bad, "skip", 4) for it in (1, 4))
+    with bug_shows():
+        assert alone == apart
+
+
+class Preempted(Exception):
+    pass
+
+
+def stop(*_):
+    raise Preempted
+
+
+@pytest.mark.parametrize("handler", [stop, lambda _number, _frame: stop(), partial(stop, "a reason")])
+def test_an_exception_of_a_signal_handler_is_no_bad_sample_unless_it_is_a_timers(job, handler, request):
+    def interrupted_by(number):
+        request.addfinalizer(partial(signal.signal, number, signal.signal(number, handler)))
+
+        def transform(key, _):
+            if key == dataset.part.keys[0]:
+                signal.raise_signal(number)
+            return key
+
+        (dataset := Dataset(job.socket("w0"), tail="pad", transform=transform, on_error="skip")).set_epoch(0)
+        return dataset
+
+    with pytest.raises(Preempted):
+        (dataset := interrupted_by(signal.SIGUSR1))[0]
+    assert dataset.failed_keys == []
+    assert (dataset := interrupted_by(signal.SIGVTALRM))[0] == dataset.part.keys[1]

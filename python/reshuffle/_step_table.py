@@ -1,7 +1,7 @@
 """Which step and reader each sample of a slice has, in a job with readers. Imports no framework."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from copy import copy
 from itertools import chain
 
@@ -97,6 +97,13 @@ class StepTable:
 
     def step(self, position: int) -> int:
         return self.cells[self._holes.other(position)] // len(self.readers)
+
+    def of_same_reader(self, position: int) -> Iterator[int]:
+        """The positions of that sample's reader: those after it, and then those before it, nearest first."""
+        cell, width = self.cells[self._holes.other(position)], len(self.readers)
+        later, earlier = range(cell, self.cells.stop, width), range(cell, self.cells.start - 1, -width)
+        cells = chain(later[1:], earlier[1:])
+        return (at for it in cells if (at := self.position(it)) < self.position(it + 1))
 
     def position(self, cell: int) -> int:
         """How many of the slice's samples come before this cell."""

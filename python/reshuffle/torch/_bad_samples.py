@@ -1,12 +1,15 @@
 """What a dataset does with a sample on which the program's transform raises. See journal/bad-samples.md."""
 
 import copy
+import inspect
 import logging
 import operator
+import signal
 import traceback
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Any, Literal, get_args
 
 from reshuffle.errors import Error, TooManyErrors
@@ -18,6 +21,9 @@ OnError = Literal["raise", "skip", "replace"]
 Seat = tuple[int | str, Any]
 
 log = logging.getLogger("reshuffle")
+
+# A transform may limit its own time with one of these.
+_TIMERS = signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF
 
 
 class BadSample(Error):
@@ -34,21 +40,36 @@ class Failed:
 
 
 def attempt(transform: Callable[[str, bytes], Any], key: str, sample: bytes) -> Any:
-    """The item, or `Failed`. A transform may call reshuffle itself, whose errors pass through."""
+    """The item, or `Failed`. Errors of reshuffle itself pass through, and so do a signal handler's."""
     try:
         return transform(key, sample)
     except Exception as error:
-        if _is_ours(error):
+        if any(map(_is_not_the_samples, _causes(error))):
             raise
         summary = "".join(traceback.format_exception_only(error)).strip()
         return Failed(key, summary, "".join(traceback.format_exception(error)))
 
 
-def _is_ours(error: BaseException) -> bool:
+def _causes(error: BaseException) -> list[BaseException]:
     causes = [error]
     while (cause := causes[-1].__cause__) is not None and not any(cause is it for it in causes):
         causes.append(cause)
-    return any(isinstance(it, Error) and not isinstance(it, BadSample) for it in causes)
+    return causes
+
+
+def _is_not_the_samples(error: BaseException) -> bool:
+    return (isinstance(error, Error) and not isinstance(error, BadSample)) or _is_of_a_signal(error)
+
+
+def _is_of_a_signal(error: BaseException) -> bool:
+    """Python calls a handler on top of any code, with the signal's number and the frame of that code."""
+    for (caller, _), (frame, _) in pairwise(traceback.walk_tb(error.__traceback__)):
+        names, rest, _, values = inspect.getargvalues(frame)
+        more = values.get(rest or "")
+        arguments = [*map(values.get, names), *(more if isinstance(more, tuple) else ())]
+        if any(it is caller and isinstance(n, int) and n not in _TIMERS for n, it in pairwise(arguments)):
+            return True
+    return False
 
 
 class BadSamples:
@@ -101,13 +122,29 @@ class BadSamples:
             return list(batch)
         for failed in failures:
             self.record(rank, epoch, failed)
-        if not any(map(is_good, batch)):
-            for other in others:
-                if is_good(other):
-                    return self.without_failures(batch, other)
-                self.record(rank, epoch, other[1])
-            raise too_many("every sample has failed, so there is nothing to make a batch of", failures[0])
-        return self.without_failures(batch, None)
+        if any(map(is_good, batch)):
+            return self.without_failures(batch, None)
+        if spare := self._first_good(rank, epoch, others):
+            return self.without_failures(batch, spare)
+        raise too_many("every sample has failed, so there is nothing to make a batch of", failures[0])
+
+    def replaced(
+        self, rank: int, epoch: int, batch: Sequence[Seat | None], others: Callable[[int], Iterator[Seat]]
+    ) -> list[Seat | None]:
+        """Under "replace", gives each bad sample's seat the first good one of its `others`, if any."""
+        seats = list(batch)
+        for at, seat in enumerate(batch if self._replaces else ()):
+            if seat and seat[0] == at and not is_good(seat):
+                self.record(rank, epoch, seat[1])
+                seats[at] = self._first_good(rank, epoch, others(at)) or seat
+        return seats
+
+    def _first_good(self, rank: int, epoch: int | None, others: Iterator[Seat]) -> Seat | None:
+        for other in others:
+            if is_good(other):
+                return other
+            self.record(rank, epoch, other[1])
+        return None
 
     def without_failures(self, batch: Sequence[Seat | None], spare: Seat | None) -> list[Seat | None]:
         """The `spare` serves if nothing else is good, since a rank must take each step."""

@@ -6,7 +6,7 @@ from dataclasses import replace
 from itertools import chain
 from typing import Any, Protocol
 
-from reshuffle import SampleDropped
+from reshuffle import SampleDropped, Slice
 from reshuffle._slice import Samples
 from reshuffle.torch._bad_samples import BadSamples, Failed, Seat
 from reshuffle.torch._view import View
@@ -48,6 +48,12 @@ def neighbours(view: View, index: int, make_item: MakeItem) -> Iterator[Seat]:
         yield from map(whole.position, reversed(range(len(whole) - len(view.remaining))))
 
     return _items_at(view.part, positions(), make_item)
+
+
+def of_same_reader(part: Slice, positions: Sequence[int], make_item: MakeItem, seat: int) -> Iterator[Seat]:
+    """In a job with readers, the items that may replace a seat's. They do not depend on the ranks."""
+    for key, sample in _samples_at(part, part._table.of_same_reader(positions[seat]) if part._table else ()):
+        yield key, make_item(key, sample)
 
 
 def _after_and_before(places: range, index: int) -> Iterator[int]:
