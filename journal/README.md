@@ -211,6 +211,10 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Stages that reorder](stages-that-reorder.md)
 - [A peek on one rank](a-peek-on-one-rank.md)
 - [A resumed loop names its epoch](a-resumed-loop-names-its-epoch.md)
+- [Only the loop gives samples up](only-the-loop-gives-samples-up.md)
+- [A state is read from memory](a-state-is-read-from-memory.md)
+- [One wait for all](one-wait-for-all.md)
+- [Where two readings differ, raise](where-two-readings-differ.md)
 - [Bad samples](bad-samples.md)
 - [Mixes in a state](mixes-in-a-state.md)
 - [Frameworks commit at their step](frameworks-commit-at-their-step.md)

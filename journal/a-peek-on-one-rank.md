@@ -44,3 +44,5 @@ A pass may begin with the last batches of the epoch before. A peek beyond those 
 [An earlier try](a-replicas-ranks-fetch-together.md#a-peek-past-owed-batches) kept copies of the owed batches, and changed programs that never peek. Now a peek stays in the epoch that the pass is in, and returns fewer batches, as it does for any short rest.
 
 **Tests.** `test_lone_peeks.py`, `test_one_rank_may_peek_before_the_others_have_come_to_the_epoch`, `test_a_peek_at_the_next_epoch_takes_no_slice_from_a_slower_rank`, `test_one_rank_may_peek_past_the_batches_that_a_resume_owes`.
+
+**Later.** The thread became [the process's one listener](a-state-is-read-from-memory.md), and a rank that leaves [says so](bugs/trainers/a-peek-waited-for-a-rank-that-had-left.md).

@@ -39,3 +39,5 @@ The advice to try again with `set_epoch(e)` repeated the committed batches. It n
 
 A transform's error does not stand. A thread that reads ahead can meet one beyond the batch at which a right loop breaks, and a right loop may catch one and give up the pass. The loader sees the same calls as when a prefetcher swallows it: a batch that raises, no further read, and the next `set_epoch`.
 The same holds for `EpochRepeated`, and for a `Timeout` in the last epoch. A prefetcher must pass errors on.
+
+That was given up: [such errors now stand](only-the-loop-gives-samples-up.md), and the right loop says what it means in one call.

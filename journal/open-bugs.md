@@ -8,7 +8,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_no_epoch_is_released_again_after_everything_was_put_back_together` | The master sees just what it would after a power cut before that release, from which it must go on by itself. No fix is possible. |
 | `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | [Both runs make a plain loop's calls](bugs/trainers/a-first-step-did-not-finish-its-batch.md). |
 | `test_lightning_overfits_the_data_modules_batches` | [It takes a fit that stays in one epoch](bugs/trainers/overfit-batches-gave-no-advice.md). |
-| `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped`, `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | [A right program looks the same](resumes-that-cannot-be-told-apart.md). |
 | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | The two launches share no node and no record, and [the fence](bugs/launches/a-cut-off-launch-overwrote-checkpoints.md) needs etcd. [A marker beside `--manifest`](what-a-launch-cannot-tell.md) ended sweeps. |
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. [Only a count beside it](bugs/corpus/faults-that-only-a-neighbour-shows.md) shows the loss. |
 | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bugs/corpus/faults-that-only-a-neighbour-shows.md). |
@@ -43,7 +42,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_first_epoch_under_multicast_costs_one_pass_though_a_worker_stands_still` | [To wait for it](what-a-busy-machine-costs.md) holds up all the others. |
 | `test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs` | btrfs [frees only whole extents](bugs/workers/a-cut-freed-nothing-on-btrfs.md). |
 | `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | To lay those files out anew [takes a free block](bugs/workers/no-save-on-a-full-btrfs.md). |
-| `test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first` | [The store's host waits for no other replica](bugs/trainers/a-regrouped-resume-loses-its-store.md). No fix was tried. |
 | `test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port` | [Another version's answer names no job](bugs/upgrades/replace-waits-for-another-versions-job.md). No fix was tried. |
 | `test_a_launch_begins_again_on_a_full_btrfs` | [It waits for room to post its address](bugs/masters/no-restart-on-a-full-btrfs.md). No fix was tried. |
 | `test_a_job_with_no_spare_goes_on_after_a_drop_on_a_full_disk` | The worker [gives back room that it may not take again](bugs/workers/a-drop-stops-a-job-on-a-full-disk.md). |

@@ -40,3 +40,7 @@ But a resume releases the epoch itself. So a second resume of the twin, as after
 No other rule can do better. We ran both programs on 0.3.0 itself, with 240 samples. Each drops 24 in epoch 0, goes on to epoch 1, and comes back. One saves after 120 samples of the first release, and the other of the second.
 The two states were equal in every field, and both jobs had released epochs 0, 1 and 0 around the same drop. Yet 24 of the 120 samples differed.
 0.3.0 resumed the second exactly, and lost those 24 of the first. We resume the first exactly, and repeat them for the second.
+
+## Later
+
+The sum of lengths and the collator [now raise](where-two-readings-differ.md), and their twins have a way on.

@@ -26,8 +26,6 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | An old copy as `--manifest`, while the original's share is not mounted | [A manifest that has moved](takedowns.md#a-launch-that-leaves-its-manifest) with its files. | `test_an_old_copy_does_not_stand_in_for_a_share_that_is_not_mounted` | `test_a_job_takes_another_manifest_only_with_its_takedowns` |
 | A few old rows among new ones are added again | [New rows that equal old ones by chance](how-an-addition-knows-the-jobs-samples.md). They are the same bytes. | `test_a_copy_that_looks_like_chance_does_not_come_twice` | `test_old_rows_that_were_shuffled_among_new_ones_are_asked_about` |
 | Configurations share a few rows | The same. The card's own reader repeats them too. | `test_configurations_that_share_a_few_rows_are_refused` | `test_configurations_that_share_rows_are_refused` |
-| A dropped sample weighs in a batch of unequal fields | [A collator that keeps all](resumes-that-cannot-be-told-apart.md#a-collator-that-drops-samples), and gives the same shapes. | `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | `test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops` |
-| A split model's transform draws on a prefetcher's thread | [A loop that draws meanwhile](bugs/trainers/a-replicas-generators-drifted-apart.md). A process has one generator, and a draw does not name its thread. | `test_a_replicas_ranks_draw_the_same_numbers_behind_a_prefetchers_thread` | `test_a_replicas_ranks_draw_the_same_numbers_beside_a_random_transform` |
 | With no etcd, an earlier launch goes on beside one on new machines | [The only launch](what-a-launch-cannot-tell.md#an-earlier-launch-on-other-machines-with-no-etcd). The two share no node and no record. | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | `test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor` |
 | A table's log may be neither listed nor read | A plain corpus under narrow keys, which gets the same denials. | `test_a_partition_is_refused_though_its_tables_log_may_be_neither_listed_nor_read` | `test_a_partition_is_refused_though_its_tables_log_may_not_be_listed` |
 | Damage leaves a sound record of 0.1.0 | [That record, undamaged](bugs/upgrades/damage-in-a-record-of-0-1-0.md). The format had no checksum. | `test_damage_that_leaves_a_sound_record_of_0_1_0_is_not_believed` | `test_a_flipped_bit_in_a_record_of_0_1_0_changes_no_slice` |
@@ -39,12 +37,11 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | `--force` or `--replace` during a partition | [That the other side has stopped](what-no-quorum-can-survive.md#--force-during-a-partition). | `test_replace_during_a_partition_does_not_split_the_job`, `test_force_during_a_partition_does_not_split_the_job` | `test_a_minority_goes_on_only_by_the_command_that_status_gives`, `test_a_launch_that_was_replaced_behind_a_cut_ends_once_that_heals` |
 | One side of a forced split serves what the other has dropped | The same. | `the_other_side_of_a_forced_split_hands_over_no_dropped_sample` | `test_removing_a_majority_while_a_standby_is_silent_takes_force` |
 | A program's own packer under Accelerate | [That a step used its whole batch](resumes-that-cannot-be-told-apart.md#a-packer-under-accelerate). | `a_packer_under_accelerate_loses_what_it_holds` | `test_a_programs_own_packer_under_accelerate_loses_only_what_it_holds` |
-| `consumed=` as a sum of lengths | [That it is steps times batch size](resumes-that-cannot-be-told-apart.md). It can only repeat. | `test_a_sum_of_lengths_holds_though_a_batchs_worth_was_dropped` | `test_steps_times_batch_size_holds_behind_a_prefetcher_though_a_batchs_worth_was_dropped` |
 | A tar download that stopped between entries | [That the file is the shard](bugs/corpus/faults-that-only-a-neighbour-shows.md). It is a valid tar. | `test_a_download_that_stopped_within_its_last_record_is_refused`, `test_a_download_that_stopped_before_its_last_caption_is_refused` | `test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count` |
 | Wrong bytes under the right headers, while indexing | That those bytes are the corpus. The first reading defines it. | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | `test_a_shard_is_held_to_the_checksum_beside_it` |
 | A fault that no file shows | That these files are the corpus. A right one may have the same. | `test_a_fault_that_no_file_shows_is_refused` | `test_an_index_shows_that_the_last_shard_is_missing` |
-| A prefetcher swallows a transform's error, `EpochRepeated`, or the last epoch's `Timeout` | [That the loop gave up the pass](a-resumed-loop-names-its-epoch.md#an-error-that-a-prefetcher-swallows). A right program that does so makes the same calls. | `test_a_transforms_error_that_a_prefetcher_swallows_skips_no_batch` | `test_too_many_errors_stands_though_a_prefetcher_swallows_it`, `test_no_epoch_is_left_after_an_error_has_ended_its_pass` |
 | A commit ahead of a buffer | That those batches have reached the weights. | `test_a_resume_misses_no_sample_that_a_commit_passed_over` | `test_a_loop_that_commits_marks_and_names_no_epoch_is_exact_or_raises` |
 | A first batch with several steps, under Accelerate | [That one step used it up](bugs/trainers/a-first-step-did-not-finish-its-batch.md). | `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | `test_a_resume_is_exact_with_its_commit_and_else_exact_or_refused` |
 | A shuffled division by hand in a job's only epoch | [That the pass ended early](trainers-open-bugs.md#three-mistakes-that-show-only-at-the-exit). The process fails at its exit. | `test_a_shuffled_division_in_a_jobs_only_epoch_shows_before_the_exit` | `test_a_division_by_hand_raises_in_a_jobs_only_epoch` |
+| Sharding by hand in another fraction than one for each rank | [That the pass stops early](catching-a-second-division.md). | `test_sharding_by_hand_in_another_fraction_is_noticed` | `test_a_division_by_hand_raises_in_a_jobs_only_epoch` |
 | A last step that waits for a progress bar's total | That a resumed pass is whole. The process fails at its exit. | `test_a_last_step_that_waits_for_a_progress_bars_total_shows_before_the_exit` | `test_a_last_step_that_waits_for_a_progress_bars_total_fails_the_process` |

@@ -505,3 +505,14 @@ def test_a_long_layout_takes_one_descriptor_and_its_copy_outlives_it():
     pickled = pickle.dumps(shared)
     del shared
     assert pickle.loads(pickled).get() == text
+
+
+def test_ranks_with_no_group_differ_under_torchruns_virtual_local_rank(up, corpus, monkeypatch):
+    job, datasets = up(1), []
+    place = {"LOCAL_RANK": 0, "LOCAL_WORLD_SIZE": 2, "WORLD_SIZE": 2, "GROUP_WORLD_SIZE": 1}
+    for rank in range(2):
+        for name, value in (place | {"RANK": rank}).items():
+            monkeypatch.setenv(name, str(value))
+        datasets.append(Dataset(job.socket("w0"), tail="uneven", timeout=10))
+    in_parallel(lambda it: it.set_epoch(0), datasets)
+    assert sorted(key for dataset in datasets for key, _ in dataset) == sorted(corpus)

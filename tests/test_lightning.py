@@ -697,7 +697,7 @@ def test_a_new_trainer_takes_an_epoch_loader_back_only_if_told(lightning_parts, 
     assert module.model.trained_on == order
 
 
-def test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short(
+def test_lightning_with_an_epoch_loader_refuses_to_skip_an_epoch_that_a_stop_cut_short(
     lightning_parts, open_dataset, order, tmp_path
 ):
     make_trainer, make_module, _ = lightning_parts
@@ -709,9 +709,9 @@ def test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_sh
     trainer, module, resumed = make_trainer(), Stopping(), make_module()
     trainer.fit(module, EpochLoader(DataLoader(open_dataset(), 8)))
     trainer.save_checkpoint(path := tmp_path / "last.ckpt")
-    with suppress(reshuffle.StateMismatch):
+    with pytest.raises(reshuffle.StateMismatch, match=r"epoch 0 was cut short.*DataModule"):
         make_trainer().fit(resumed, EpochLoader(DataLoader(open_dataset(), 8)), ckpt_path=path)
-        assert module.model.trained_on + resumed.model.trained_on == order
+    assert module.model.trained_on + resumed.model.trained_on == order[:24]
 
 
 @pytest.mark.parametrize("way", ["stop", "hook", "no last step"])

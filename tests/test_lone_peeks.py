@@ -11,7 +11,7 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 import reshuffle
-from cluster import PATIENCE_S, free_port, run_group
+from cluster import PATIENCE_S, free_port, in_parallel, run_group
 from open_bugs import bug_shows
 from reshuffle.torch import Dataset, EpochLoader
 from test_replicas import goes_on_alone, key_of, sockets_of, split_loader, train
@@ -137,6 +137,65 @@ def test_one_rank_of_a_split_model_may_peek_before_the_others_have_come_to_the_e
         assert (tmp_path / "alone").exists()
 
 
+PEEKS_AFTER_THE_OTHER_HAS_LEFT = """
+import sys, time, torch.distributed as dist, reshuffle
+from torch.utils.data import DataLoader
+from reshuffle.torch import Dataset, EpochLoader
+
+def main():
+    dist.init_process_group("gloo")
+    list(loader := EpochLoader(DataLoader(Dataset(sys.argv[1], tail="pad", timeout=30), 4)))
+    dist.barrier()
+    if dist.get_rank() == int(sys.argv[2]):
+        try:
+            loader.peek()
+        except reshuffle.Error as error:
+            print(error)
+    elif sys.argv[3] == "destroy":
+        dist.destroy_process_group()
+
+main()
+"""
+
+
+@pytest.mark.parametrize(("peeker", "way"), [(0, "exit"), (1, "exit"), (0, "destroy")])
+def test_a_lone_peek_raises_once_another_rank_has_left(up, peeker, way):
+    """A destroyed group leaves a note only in torchrun's own store, which this test then hosts."""
+    group = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(port := free_port()), "WORLD_SIZE": "2"}
+    agents_store = dist.TCPStore("127.0.0.1", port, is_master=True) if way == "destroy" else None
+    group |= {"TORCHELASTIC_USE_AGENT_STORE": str(bool(agents_store)), "GLOO_SOCKET_IFNAME": "lo"}
+
+    def run(place):
+        rank, socket = place
+        argv = [sys.executable, "-c", PEEKS_AFTER_THE_OTHER_HAS_LEFT, socket, str(peeker), way]
+        variables = os.environ | group | {"RANK": str(rank)}
+        return subprocess.run(argv, env=variables, capture_output=True, text=True, timeout=2 * PATIENCE_S)
+
+    ranks = in_parallel(run, list(enumerate(sockets_of(up(2)))))
+    assert f"rank {1 - peeker} has left without asking" in ranks[peeker].stdout, ranks
+    assert [(it.returncode, "TCPStore" in it.stderr) for it in ranks] == [(0, False)] * 2, ranks
+
+
+def peek_slowly_beside_an_unused_loader(rank, socket):
+    train(loader := new_loader(socket))
+    unused = new_loader(socket)
+    ask = loader.dataset._ask
+
+    def ask_slowly(*arguments):
+        for _ in range(30):
+            arguments[-1](reshuffle.Progress(1, 0, 0, 0, "the link"))
+            time.sleep(0.1)
+        return ask(*arguments)
+
+    loader.dataset._ask = ask_slowly
+    peek_alone(loader)
+    assert unused.next_epoch == 0
+
+
+def test_an_unused_loader_does_not_object_to_a_slow_peek(up, tmp_path):
+    run_group(tmp_path, peek_slowly_beside_an_unused_loader, sockets_of(up(2)))
+
+
 def peek_after_the_other_has_left(folder, rank, socket):
     train(loader := new_loader(socket))
     dist.barrier()
@@ -150,7 +209,7 @@ def peek_after_the_other_has_left(folder, rank, socket):
     dist.init_process_group("gloo", f"file://{folder}/again", rank=rank, world_size=2)  # for the rig's end
 
 
-def test_a_lone_peek_does_not_wait_for_a_rank_that_has_left(up, tmp_path):
+def test_a_lone_peek_does_not_wait_for_a_rank_that_has_destroyed_its_group(up, tmp_path):
     run_group(tmp_path, partial(peek_after_the_other_has_left, tmp_path), sockets_of(up(2)))
     with bug_shows():
         assert not (tmp_path / "Timeout").exists()

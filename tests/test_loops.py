@@ -201,7 +201,7 @@ def test_a_loop_may_work_on_a_batch_in_any_way(socket, work):
     judge(socket, partial(epochs, wrap=WRAPPERS["one ahead"], work=work, skips=(0, 4)), AHEAD)
 
 
-def endless(run, says_where_it_starts=True):
+def endless(run, says_where_it_starts=True, names_epochs=False):
     """Knows nothing of epochs, and ends after the job's last batch."""
     if says_where_it_starts:
         run.loader.set_epoch(run.loader.next_epoch)
@@ -210,6 +210,8 @@ def endless(run, says_where_it_starts=True):
             yield batch
             if number_of(batch) == EPOCHS * EPOCH_BATCHES - 1:
                 return
+        if names_epochs:
+            run.loader.set_epoch(run.loader.next_epoch)
 
 
 @pytest.mark.parametrize("wrapper", ["none", "one ahead", "three ahead", "preloading", "merges copies"])
@@ -219,8 +221,13 @@ def test_marks_run_on_across_epochs(socket, wrapper):
             work(run, batch)
 
     for work in plain, accumulating:
-        judge(socket, partial(program, work=work), MARKS)
-        assert not outcomes(socket, partial(program, work=work, says_where_it_starts=False), MARKS)["wrong"]
+        loop = partial(program, work=work)
+        if (wrapper, work) == ("merges copies", accumulating):  # it takes no step in all of epoch 0
+            with pytest.raises(Error, match=r"none of it was committed.*set_epoch\(epoch\) before each"):
+                outcomes(socket, loop, MARKS)
+            loop = partial(loop, names_epochs=True)
+        judge(socket, loop, MARKS)
+        assert not outcomes(socket, partial(loop, says_where_it_starts=False), MARKS)["wrong"]
 
 
 def drops_a_loss_that_is_not_finite(run):

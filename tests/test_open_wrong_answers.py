@@ -117,13 +117,11 @@ def test_with_etcd_an_earlier_launch_never_saves_after_its_successor(site, etcd,
         assert (tmp_path / "saves").read_text().count("new\nold") == 0
 
 
-@pytest.mark.parametrize("mistake", ["shuffle_buffer", "look"])
-def test_a_resume_misses_no_sample_that_a_commit_passed_over(open_dataset, order, mistake):
+def test_a_resume_misses_no_sample_that_a_commit_passed_over(open_dataset, order):
+    """A shuffle buffer of the program's own still holds two batches."""
     loader, resumed = (EpochLoader(DataLoader(open_dataset(), 8)) for _ in range(2))
     with suppress(reshuffle.PositionUnknown, reshuffle.EpochRepeated):
-        if mistake == "look":
-            list(loader.marked())
-        *_held, (batch, mark) = islice(loader.marked(), 1 if mistake == "look" else 3)
+        *_held, (batch, mark) = islice(loader.marked(), 3)
         loader.commit(mark)
         resumed.load_state_dict(loader.state_dict())
         resumed.set_epoch(resumed.next_epoch)

@@ -17,7 +17,7 @@ from torch.utils.data import DataLoader
 import reshuffle
 from cluster import Process, run_group
 from loop_judge import AHEAD, COUNTS, MARKS, Places, judge, named, new_loader, places_in
-from reshuffle.torch import EpochLoader, _counts, _group
+from reshuffle.torch import EpochLoader, _counts, _store
 from test_epoch_loader import passing_over_errors, raising_at, train
 from test_loops import ENDINGS, WRAPPERS, accumulating, counts_its_epochs, epochs, scheduled
 from wrappers import ahead, pipe, without
@@ -182,7 +182,7 @@ def test_a_rank_that_says_it_saves_alone_waits_for_no_other(up, tmp_path):
 
 
 def save_while_the_store_is_frozen(rank, socket):
-    _group.SAVE_PATIENCE_S = 0.2
+    _store.SAVE_PATIENCE_S = 0.2
     trained = train(loader := new_loader(socket, batch_size=4), 3)
     serve = "import torch; print((s := torch.distributed.TCPStore('127.0.0.1', 0, 1, True)).port); input()"
     with Process([sys.executable, "-uc", serve], stdin=PIPE, stdout=PIPE) as server:
@@ -191,8 +191,8 @@ def save_while_the_store_is_frozen(rank, socket):
         os.waitpid(server.pid, os.WUNTRACED)
         with patch.object(dist.distributed_c10d, "_get_default_store", lambda: store):
             assert loader.dataset.state_dict(consumed=12)["start"] == 12
-            with pytest.warns(UserWarning, match="only this rank"):
-                state = loader.state_dict()
+            state = loader.state_dict()
+    state = of_rank_0(state)
     assert trained + places_in(named(new_loader(socket, state))) == [it % 101 for it in range(rank, 102, 2)]
 
 

@@ -950,3 +950,13 @@ def test_a_peek_and_a_pass_make_the_same_calls_if_processes_read_the_whole_epoch
     wait_until(lambda: counted.reads.value == SAMPLES, "all is read, with no batch taken")
     assert len(read(batches)) == SAMPLES
     assert counted.reads.value == SAMPLES
+
+
+def test_sharding_by_hand_in_another_fraction_is_noticed(dataset):
+    """To the dataset it is an early stop."""
+    dataset.set_epoch(0)
+    with suppress(reshuffle.DividedTwice):
+        read = [it for batch in DataLoader(dataset, 4, sampler=range(len(dataset) * 2 // 5)) for it in batch]
+        dataset.set_epoch(1)
+        with bug_shows():
+            assert len(read) == len(dataset)

@@ -1,6 +1,7 @@
 """Loaders with a `dp_rank`, in a loop of the program's own."""
 
 import json
+import logging
 import os
 import random
 import subprocess
@@ -22,8 +23,9 @@ from as_saved import switched_on
 from cluster import PATIENCE_S, free_port, run_group, write_corpus
 from cluster.ranks import gloo_threads, let_gloo_finish
 from open_bugs import bug_shows
-from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader
-from reshuffle.torch._group import from_all_ranks, wait_until
+from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, ValidationLoader, _listener
+from reshuffle.torch._group import from_all_ranks
+from reshuffle.torch._waits import wait_until
 
 STAGES = 2
 
@@ -138,8 +140,7 @@ def test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first(up, tm
     keys = sorted(write_corpus(tmp_path / "even", 48, 200))
     job = up(6, corpus=tmp_path / "even")
     launch("012345", 0)
-    with bug_shows():
-        assert launch("012435", 8) == [0] * 6
+    assert launch("012435", 8) == [0] * 6
     assert sorted(key for it in tmp_path.glob("keys-*") for key in json.loads(it.read_text())) == keys
 
 
@@ -483,16 +484,37 @@ def test_no_two_readers_share_a_transforms_draws_and_each_seed_counts(up, tmp_pa
     run_group(tmp_path, draw_on_several_readers, sorted(sockets_of(up(2)) * 2))
 
 
-def draw_beside_a_prefetchers_thread(folder, rank, socket):
+def draws_after_a_pass(socket, prefetcher, transform=three_draws, **options):
     torch.manual_seed(0)
-    loader = EpochLoader(DataLoader(Dataset(socket, tail="pad", transform=three_draws), 4), dp_rank=0)
-    with ThreadPoolExecutor(1) as prefetcher:
-        assert len(prefetcher.submit(list, loader).result()) == 26
-    (folder / f"{rank}.json").write_text(json.dumps(torch.rand(1).item()))
+    loader = EpochLoader(
+        DataLoader(Dataset(socket, tail="pad", transform=transform), 4, **options), dp_rank=0
+    )
+    loader.set_epoch(0)
+    assert len(prefetcher.submit(list, loader).result() if prefetcher else list(loader)) == 26
+    return set(from_all_ranks(torch.rand(1).item()))
 
 
-def test_a_replicas_ranks_draw_the_same_numbers_behind_a_prefetchers_thread(up, tmp_path):
-    run_group(tmp_path, partial(draw_beside_a_prefetchers_thread, tmp_path), [up(1).socket("w0")] * 2)
-    first, second = ((tmp_path / f"{rank}.json").read_text() for rank in range(2))
-    with bug_shows():
-        assert first == second
+def draw_beside_a_prefetchers_thread(_rank, socket):
+    with ThreadPoolExecutor(1) as thread:
+        assert len(thread.submit(draws_after_a_pass, socket, None).result()) == 1, "the whole loop is there"
+        with pytest.raises(reshuffle.Error, match="give the DataLoader num_workers=1"):
+            draws_after_a_pass(socket, thread)
+        dist.barrier()
+        for options in {"transform": key_of}, {"num_workers": 1, "multiprocessing_context": "fork"}:
+            assert len(draws_after_a_pass(socket, thread, **options)) == 1
+
+
+def test_a_replicas_ranks_draw_the_same_numbers_on_any_thread_or_raise(up, tmp_path):
+    run_group(tmp_path, draw_beside_a_prefetchers_thread, [up(1).socket("w0")] * 2)
+
+
+def wait_for_a_stage(folder, rank, socket):
+    _listener.WARN_EVERY_S, log = 1, folder / "log0"
+    logging.getLogger("reshuffle").addHandler(logging.FileHandler(folder / f"log{rank}"))
+    list(islice(batches := iter(split_loader(socket)), 3))
+    assert not rank or wait_until(lambda: "microbatches" in log.read_text(), PATIENCE_S)
+    next(batches)
+
+
+def test_a_long_wait_for_the_rest_of_a_replica_is_logged_with_its_way_on(up, tmp_path):
+    run_group(tmp_path, partial(wait_for_a_stage, tmp_path), sockets_of(up(2)))

@@ -88,6 +88,17 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`dp_rank` was ignored before the process group](trainers/dp-rank-was-ignored.md)
 - [A replica's random generators drifted apart](trainers/a-replicas-generators-drifted-apart.md)
 - [A regrouped resume hung behind a prefetcher](trainers/a-regrouped-resume-hung.md)
+- [A question moved the loader](trainers/a-question-moved-the-loader.md)
+- [A look passed over an epoch](trainers/a-look-passed-over-an-epoch.md)
+- [A prefetcher swallowed an error](trainers/a-prefetcher-swallowed-an-error.md)
+- [Survivors asked a store that was gone](trainers/survivors-asked-a-store-that-was-gone.md)
+- [Three waits outlasted a lost machine](trainers/three-waits-outlasted-a-lost-machine.md)
+- [A peek waited for a rank that had left](trainers/a-peek-waited-for-a-rank-that-had-left.md)
+- [Threads looked beyond the last batch](trainers/threads-looked-beyond-the-last-batch.md)
+- [Stand-ins depended on the ranks](trainers/stand-ins-depended-on-the-ranks.md)
+- [A signal became a bad sample](trainers/a-signal-became-a-bad-sample.md)
+- [Virtual local ranks waited for ever](trainers/virtual-local-ranks.md)
+- [Three silent defaults](trainers/three-silent-defaults.md)
 - [A bare iterator failed in a split model](trainers/a-bare-iterator-in-a-split-model.md)
 - [Each validation of a split model leaked a process group](trainers/each-validation-leaked-a-process-group.md)
 - [A late rank took its replica back to an empty rest](trainers/a-late-rank-and-an-empty-rest.md)

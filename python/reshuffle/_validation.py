@@ -1,5 +1,6 @@
 """This machine's samples of the validation split."""
 
+from collections.abc import Callable
 from typing import Any
 
 from reshuffle import _native
@@ -19,7 +20,13 @@ class ValidationPart(Samples):
     @classmethod
     def open(cls, socket: str, members: list[str] | None, timeout: float | None) -> "ValidationPart":
         """As `Worker.validation`."""
-        return cls(socket, _native.Worker(socket, 0, 1).validation(members, timeout))
+        return cls._open(socket, members, timeout, lambda: None)
+
+    @classmethod
+    def _open(
+        cls, socket: str, members: list[str] | None, timeout: float | None, on_wait: Callable[[], None]
+    ) -> "ValidationPart":
+        return cls(socket, _native.Worker(socket, 0, 1).validation(members, timeout, lambda *_: on_wait()))
 
     @property
     def split_samples(self) -> int:

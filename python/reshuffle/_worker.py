@@ -183,7 +183,7 @@ class Worker:
                 job's, if these have changed since. Any others raise `MembershipMismatch`.
         """
         names = None if members is None else list(members)
-        return ValidationPart(self.socket, self._native_worker().validation(names, timeout))
+        return ValidationPart(self.socket, self._native_worker().validation(names, timeout, None))
 
     def name(self, timeout: float | None = None) -> str:
         """The worker's name in the job."""

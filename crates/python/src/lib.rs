@@ -122,10 +122,17 @@ impl Worker {
         Ok((identity.name, job))
     }
 
-    fn validation(&self, py: Python, members: Option<Vec<String>>, timeout: Option<f64>) -> PyResult<Slice> {
+    fn validation(
+        &self,
+        py: Python,
+        members: Option<Vec<String>>,
+        timeout: Option<f64>,
+        observer: Option<Py<PyAny>>,
+    ) -> PyResult<Slice> {
         let members = members.map(Membership::new).transpose().map_err(value_error)?;
         let timeout = duration(timeout)?;
-        blocking(py, None, |on_wait| self.0.validation(members, timeout, on_wait)).map(Slice::from)
+        blocking(py, observer.as_ref(), |on_wait| self.0.validation(members, timeout, on_wait))
+            .map(Slice::from)
     }
 
     #[expect(clippy::too_many_arguments, reason = "they are those of `Worker.epoch`, in Python")]

@@ -8,6 +8,6 @@ One rank was slow, rank 0 ended first, and the resume raised `StoreLost`. In the
 **Cause.** `finish_round` lost its barrier when it began to pass batches through the process group's store.
 So the store's host can exit before the other replicas have their batches. That change, in this release, bred the bug.
 
-**Fix.** No fix was tried: the code was frozen for 0.4.0. The bug is open.
+**Fix.** Each replica counts itself in the store once it has its batches, and rank 0 [waits](../../one-wait-for-all.md) for that count.
 
-**Test.** `tests/test_replicas.py::test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first` is expected to fail.
+**Test.** `test_a_slow_replica_resumes_in_another_order_though_rank_0_ends_first`.

@@ -19,4 +19,4 @@ Every rank now draws one seed, and a reader mixes its rank into it. That seeds i
 One hash of all three states would be simpler, but an unseeded `random` would then make PyTorch's draws differ from run to run.
 
 **Why a prefetcher's thread stays a limit.** `random` and NumPy each have one generator for the whole process, and a draw does not say which thread made it. While a transform and the loop both run, any swap gives the loop the transform's numbers.
-Nor can we refuse: a state that has moved may have been moved by the loop, and to refuse all such threads would stop programs with no random transform. `test_a_replicas_ranks_draw_the_same_numbers_behind_a_prefetchers_thread` shows it.
+Nor can we refuse: a state that has moved may have been moved by the loop, and to refuse all such threads would stop programs with no random transform. We [later chose to refuse](../../where-two-readings-differ.md) all the same, once a state has moved.

@@ -26,7 +26,7 @@ At first another job's state counted too, and a tester of the fix found a second
 
 **Cost.** Two more resumes raise, until they call `set_epoch`: one that lifts `limit_train_batches` after an epoch, and one from `ModelCheckpoint` with another number of batches in an epoch, as by another batch size, if the epoch's last batches took no step. Neither had a stop, and both ran before this fix. Both leave samples of that epoch untrained on, and the error names them too. We rely on one more private name of Lightning's.
 
-**Tests.** `test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short` and the next two.
+**Tests.** `test_lightning_with_an_epoch_loader_refuses_to_skip_an_epoch_that_a_stop_cut_short` and the next two. Its first form could not fail, since its only assertion came after a refusal that it suppressed.
 
 ## Between epochs, under `max_steps`
 

@@ -15,9 +15,9 @@ from torch.utils.data import DataLoader
 
 from reshuffle import Error, PositionUnknown, StateMismatch
 from reshuffle._as_saved import require_as_saved
-from reshuffle._course import Pass, Reading
 from reshuffle._iterators import Guarded
 from reshuffle._marks import PEEK_BATCHES, Mark, Stage, Staged, Tally
+from reshuffle._pass import Event, Pass, Reading
 from reshuffle._position import Position, Saved, Span, is_loader_state
 from reshuffle.accelerate._weights import checksums
 from reshuffle.torch._framework_loader import FrameworkLoader, has_gradients, lost_counts
@@ -403,7 +403,7 @@ class PreparedLoader(FrameworkLoader):
     def _open_pass(self) -> Pass:
         self._check_has_slot()
         if self._has_gradients and not self._unworked() and has_gradients(self._accelerator._optimizers):
-            self._course.current.may_be_a_look = False  # its batches wait for a step
+            self._course.current.meet(Event.NO_LOOK)  # its batches wait for a step
         return super()._open_pass()
 
     def _check_has_slot(self) -> None:

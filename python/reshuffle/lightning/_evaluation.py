@@ -88,8 +88,9 @@ class EvaluationLoader:
         loader, view = _from_the_start(self._loader), self.dataset._view()
         turns, state = range(len(loader) * reader._machines), json.dumps(view.state(0))
         span = Span(state, 0, len(turns), reader.batch_size, reader._machines, reader.layout, view.part.epoch)
+        replica = reader._replica
         with closing(
-            reader._replica.broadcast(loader, turns) if reader._replica else attempts(loader)
+            replica.broadcast(loader, turns, reader.loop) if replica else attempts(loader)
         ) as batches:
             for number, batch in enumerate(batches, 1):
                 if number == min(PEEK_BATCHES + 1, len(turns)) and not (self._may_repeat or _evaluator()):

@@ -10,8 +10,10 @@ import torch.distributed as dist
 from reshuffle import PositionUnknown, Timeout
 from reshuffle._position import Position, Saved
 from reshuffle.torch._dataset import Dataset
-from reshuffle.torch._group import group_store, has_process_group, wait_until
+from reshuffle.torch._group import has_process_group
 from reshuffle.torch._layout import Meaning
+from reshuffle.torch._store import group_store
+from reshuffle.torch._waits import wait_until
 
 # How long a rank waits for the others to load their own states, if it needs their positions.
 PATIENCE_S = 120.0

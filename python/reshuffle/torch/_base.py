@@ -15,9 +15,10 @@ from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
 from reshuffle.torch._bad_samples import BadSamples, attempt
 from reshuffle.torch._group import KnownGroup, has_process_group
-from reshuffle.torch._losses import note_earlier_losses
+from reshuffle.torch._losses import note_earlier_losses, note_workers
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import EarlyRank, Replica
+from reshuffle.torch._waits import wait_for
 
 T = TypeVar("T")
 A = TypeVar("A")
@@ -30,8 +31,6 @@ STARTUP_TIMEOUT_S = 60.0
 # A loop over the loader, or over the dataset, would take these for its end if a transform raised them.
 _LIKE_AN_END = StopIteration, IndexError
 
-# This process's elastic datasets by their `id`, since a subclass may have no hash.
-waits_for_members: "weakref.WeakValueDictionary[int, object]" = weakref.WeakValueDictionary()
 # What any dataset has learnt from the default process group, by its worker's socket.
 _learnt: "weakref.WeakKeyDictionary[object, dict[str, Ranks]]" = weakref.WeakKeyDictionary()
 # The sockets that any dataset has reached.
@@ -68,7 +67,8 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
             name, job = self._await(Worker.name), self._await_job()
             note_earlier_losses(self._socket)
             self._ranks = Ranks.from_group(name, job.id, group)
-            self._needs_group, self._known_group = False, KnownGroup.present(group)
+            self._needs_group, self._known_group = False, KnownGroup.agreed(group)
+            note_workers(self._socket, self._ranks.by_worker or ())
             if group is None:
                 _learnt.setdefault(dist.group.WORLD, {})[self._socket] = self._ranks
 
@@ -101,7 +101,8 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
             return None
         note_earlier_losses(self._socket)
         if replica := Replica.gather(self._await(Worker.name), dp_rank):
-            self._ranks, self._known_group = replica.ranks, self._known_group or KnownGroup.present()
+            self._ranks, self._known_group = replica.ranks, self._known_group or KnownGroup.agreed()
+            note_workers(self._socket, replica.ranks.by_worker or ())
         return replica
 
     def _early_rank(self, dp_rank: int | None) -> EarlyRank:
@@ -126,7 +127,9 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         """Waits as long as for an epoch, since a worker may be paused or restart at any point of a run."""
         turn_s = turn_s or STARTUP_TIMEOUT_S
         started = warned = time.monotonic()
-        while True:
+
+        def look() -> A | None:
+            nonlocal warned
             problem = "does not answer"
             with suppress(Timeout):
                 if (answer := ask(self._worker(), turn_s)) is not None:
@@ -137,7 +140,9 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
                     raise Timeout(f"the worker at {self._socket} {problem}")
                 log.warning("still waiting: the worker at %s %s", self._socket, problem)
                 warned = now
-            time.sleep(0.05)
+            return None
+
+        return wait_for(look, pause_s=0.05)
 
     def _checked_items(self, pairs: Iterable[tuple[str, bytes]]) -> list[T]:
         """The items. If bad samples are allowed, some may be `Failed`, which the caller must take out."""

@@ -13,7 +13,8 @@ import torch.distributed as dist
 
 from reshuffle import PositionUnknown, Timeout
 from reshuffle.torch import _state
-from reshuffle.torch._group import group_store, wait_until
+from reshuffle.torch._store import group_store
+from reshuffle.torch._waits import wait_until
 
 # How long a rank waits for the others if they came to its last save, and if they may never come.
 PATIENCE_S = 10.0

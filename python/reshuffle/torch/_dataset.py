@@ -35,7 +35,7 @@ from reshuffle._mixes import EmptyEpochs, Schedule
 from reshuffle._position import Saved
 from reshuffle.torch import _counts, _mending, _state, _survivors
 from reshuffle.torch._bad_samples import BadSamples, OnError, Seat
-from reshuffle.torch._base import WorkerDataset, waits_for_members
+from reshuffle.torch._base import WorkerDataset
 from reshuffle.torch._batch_keys import Departures
 from reshuffle.torch._buffers import pins_buffers
 from reshuffle.torch._by_steps import BatchShare, FilledBatchShare, GlobalBatches, in_parts
@@ -45,6 +45,7 @@ from reshuffle.torch._checks.stack import Fetch
 from reshuffle.torch._discards import Discards, may_gather
 from reshuffle.torch._group import from_all_ranks
 from reshuffle.torch._layout import Layout, Meaning, has_drops_of
+from reshuffle.torch._losses import waits_for_members
 from reshuffle.torch._peeks import Peeks, Request
 from reshuffle.torch._positions import Tail, samples_per_rank
 from reshuffle.torch._private import check_is_only_rank, start_private_job
@@ -80,7 +81,7 @@ class Dataset(WorkerDataset[T]):
             `dropped_keys` and `repeated_keys` say which. "uneven" reads every sample exactly once.
         transform: Turns `(key, sample_bytes)` into an item. Without one, the item is that pair.
         on_error: What to do when the transform raises on a sample. "skip" leaves its batch one short, and
-            "replace" repeats the batch's first good item. Steps and states stay as they would be.
+            "replace" repeats a good one in its place. Steps and states stay as they would be.
         max_errors: How many of this rank's samples may fail in an epoch, before `TooManyErrors` is raised.
         threads: How many threads read and verify the coming samples, without the GIL. With about 4, a quick
             transform needs no `num_workers`. The transform itself still runs in the thread that asks.
@@ -519,7 +520,7 @@ class Dataset(WorkerDataset[T]):
             if late:
                 late.check_wait(progress)
             if self._peeks:
-                self._peeks.check_wait()
+                self._peeks.check_wait(progress)
 
         while part is None:
             checkpoint, state = self._resume_point(saved, epoch, members, choice) if saved else (None, None)
@@ -732,16 +733,18 @@ class Dataset(WorkerDataset[T]):
                 read = view.positions.read_once(positions[first:done])
                 size = sum(map(len, map(itemgetter(1), pairs))) if may_wait else None
                 self._discards.add(view.part, read, size)
-        is_bad = self._bad.any_among(items)
-        if len(items) == len(indices) and not is_bad:
+        if len(items) == len(indices) and not self._bad.any_among(items):
             self._note_as_planned(cursor, indices)
             return items
         # Samples that were dropped while the read waited leave the batch as holes would.
         least = min(1, len(indices)) if self._batches or self._tail == "uneven" else len(indices)
         seats, make_item = _mending.seats_of(items, len(positions), dropped), self._checked_item
         seats += _mending.stand_ins(view.part, next(iter(positions), 0), least - len(items), make_item)
+        rank, of_same_reader = self._ranks.local_rank, partial(_mending.of_same_reader, view.part, positions)
+        seats = self._bad.replaced(rank, cursor.epoch, seats, partial(of_same_reader, make_item))
+        is_bad = self._bad.any_among(_mending.items_in(seats))
         others = _mending.neighbours(view, int(indices[-1]), make_item)
-        seats = self._bad.mended(self._ranks.local_rank, cursor.epoch, seats, others)
+        seats = self._bad.mended(rank, cursor.epoch, seats, others)
         if _mending.tell_batch(self, indices, seats, is_bad=is_bad):
             return _mending.items_in(seats)
         return self._note_departure(cursor, indices, seats)

@@ -7,7 +7,7 @@ loaded different counts, or be reading on while one restarts. Only their workers
 from contextlib import suppress
 
 from reshuffle import Job, Progress, Timeout, Worker
-from reshuffle.torch._ranks import POLL_S
+from reshuffle.torch._losses import POLL_S
 
 # As in crates/wire/src/local.rs.
 TO_ASK_ALIKE = "all trainers to resume from one checkpoint"

@@ -28,6 +28,9 @@ class LengthDiffers(Error, TypeError):
 class LengthCheck:
     """Knows which lengths the program has asked for, and how its commits fall."""
 
+    # What `next_pass_length` has said of a pass that was read through. A loader of 0.5.0 lacks it.
+    _late_answer: int | None = None
+
     def __init__(self, whole: int) -> None:
         self.whole = whole
         self._was_asked = self._knows_whole = self._knows_pass = False
@@ -44,7 +47,7 @@ class LengthCheck:
     def note_word(self) -> None:
         """The program has accounted for those batches, or has been told of them."""
         _exit.settle(self._tail)
-        self._tail = None
+        self._tail = self._late_answer = None
 
     def load(self, saved: Saved) -> None:
         self._step_batches, self._steps_at_end = saved.step_batches, saved.steps_at_end
@@ -61,8 +64,17 @@ class LengthCheck:
     def note_whole(self) -> None:
         self._was_asked, self._knows_whole = True, self._knows_whole or not is_in_a_progress_bar()
 
-    def note_pass(self) -> None:
-        self._knows_pass = True
+    def note_pass(self, late_answer: int | None) -> None:
+        self._knows_pass, self._late_answer = True, late_answer
+
+    def check_answer(self, batches: int) -> None:
+        """Raises if the loop begins a pass, and may have taken the last one's length for this one's."""
+        if self._late_answer not in (None, batches):
+            raise Error(
+                f"this pass has {batches} batches, but next_pass_length() has said {self._late_answer}, for "
+                "the last pass, whose last batch had no commit. To fix it, call loader.set_epoch(epoch) "
+                "before each pass, and ask after that"
+            )
 
     def note_commit(self, before: Mark | None, mark: Mark, *, is_behind: bool) -> None:
         since = before.batches if before and before.epoch == mark.epoch else 0

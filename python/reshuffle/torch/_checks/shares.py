@@ -18,8 +18,10 @@ import torch.distributed as dist
 from reshuffle._marks import PEEK_BATCHES
 from reshuffle.torch._checks.passes import LOWEST_INDICES, DirectPass, Summary
 from reshuffle.torch._checks.stack import current_framework
-from reshuffle.torch._group import group_store, has_process_group, wait_until
+from reshuffle.torch._group import has_process_group
 from reshuffle.torch._ranks import Ranks
+from reshuffle.torch._store import group_store
+from reshuffle.torch._waits import wait_until
 
 # How many ranks compare their reads.
 WINDOW = 32

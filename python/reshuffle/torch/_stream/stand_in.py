@@ -11,6 +11,7 @@ from typing import Generic, TypeVar
 
 from reshuffle.torch._stream import laggards
 from reshuffle.torch._stream.ledger import MOST_BATCHES_AHEAD
+from reshuffle.torch._waits import wait_for
 
 T = TypeVar("T")
 
@@ -31,17 +32,21 @@ class StandIn(Generic[T]):
 
     def __next__(self) -> T:
         # The thread may wait for a third rank, and must not hold up the batches that it has made.
-        while not self._made:
-            if self._making.acquire(timeout=0.01):
-                try:
-                    if not self._made:
-                        if self._error:
-                            raise self._error
-                        self._made.append(next(self._batches))
-                finally:
-                    self._handed_out_at = time.monotonic()
-                    self._making.release()
+        wait_for(self._make_unless_busy, pause_s=0.01)
         return self._made.popleft()
+
+    def _make_unless_busy(self) -> bool | None:
+        """True once a batch is ready."""
+        if not self._made and self._making.acquire(blocking=False):
+            try:
+                if not self._made:
+                    if self._error:
+                        raise self._error
+                    self._made.append(next(self._batches))
+            finally:
+                self._handed_out_at = time.monotonic()
+                self._making.release()
+        return bool(self._made) or None
 
     def look(self) -> None:
         """Call it often, from another thread than the trainer's. A stream waits for long only once."""

@@ -1,0 +1,66 @@
+"""Neither a question nor a look makes a loader pass over batches."""
+
+from itertools import islice
+
+import pytest
+
+import reshuffle
+from loop_judge import new_loader, places_in
+from test_epoch_loader import ORDER, train
+from wrappers import ahead
+
+
+@pytest.fixture
+def socket(up):
+    return up(1).socket("w0")
+
+
+def resumed_after(socket, batches):
+    (loader := new_loader(socket)).set_epoch(0)
+    trained = train(loader, batches)
+    (loader := new_loader(socket, loader.state_dict())).set_epoch(0)
+    return loader, trained
+
+
+@pytest.mark.parametrize("lead", [0, 2])
+@pytest.mark.parametrize("stop", [4, 11])
+def test_the_pass_length_stays_the_same_within_the_loop(socket, stop, lead):
+    (loader, trained), waiting = resumed_after(socket, stop), []
+    for number, batch in enumerate(ahead(lead)(loader) if lead else loader, 1):
+        waiting += places_in([batch])
+        if number == loader.next_pass_length() or number % 4 == 0:
+            trained, waiting = trained + waiting, []
+            loader.commit(number, ahead=True)
+    assert (trained, loader.dataset.part.epoch) == (ORDER[:101], 0)
+    assert loader.next_pass_length() == 13
+
+
+def test_a_question_does_not_go_back_to_the_epoch_of_owed_batches(socket):
+    list(loader := new_loader(socket))
+    loader.commit(12, ahead=True)
+    (loader := new_loader(socket, loader.state_dict())).set_epoch(1)
+    answers = [(loader.next_pass_length(), loader.dataset.part.epoch) for _ in loader]
+    assert answers == [(14, 0)] + [(14, 1)] * 13
+
+
+def test_a_loop_that_takes_the_last_pass_length_for_the_next_raises(socket):
+    loader, _ = resumed_after(socket, 4)
+    for number, _ in enumerate(loader, 1):
+        loader.commit(number * (number < 9))
+    assert loader.next_pass_length() == 9
+    with pytest.raises(reshuffle.Error, match=r"has 13 batches.*set_epoch\(epoch\) before each pass"):
+        next(iter(loader))
+    loader.set_epoch(1)
+    assert loader.next_pass_length() == len(list(loader)) == 13
+
+
+@pytest.mark.parametrize("batch_size", [8, 101])
+@pytest.mark.parametrize("is_marked", [False, True])
+def test_a_commit_does_not_pass_over_an_epoch_that_was_only_looked_at(socket, is_marked, batch_size):
+    (loader := new_loader(socket, batch_size=batch_size)).set_epoch(0)
+    list(loader.marked() if is_marked else loader)
+    ((_, mark),) = islice(loader.marked(), 1)
+    with pytest.raises(reshuffle.PositionUnknown, match=r"only a look, call loader.set_epoch\(0\)"):
+        loader.commit(mark)
+    loader.set_epoch(0)
+    assert train(loader) == ORDER[:101]
