@@ -16,6 +16,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, in_parallel, run_group, torchrun, wait_until, write_corpus
+from framework_runs import join_as
 from reshuffle.torch import Dataset, ImageFolder, ValidationDataset, ValidationImageFolder, ValidationLoader
 from test_dataset import keys_of as keys_in
 from test_elastic import leave_only
@@ -374,3 +375,56 @@ def test_an_elastic_job_waits_for_its_members_to_validate(up, corpus, tmp_path):
     cluster = up(2, "--validation", "val")
     cluster.epoch(0)
     run_group(tmp_path, validate_before_the_other_machine_is_removed, [cluster.socket("w0")])
+
+
+def log_ones_under_lightning(rank, socket):
+    import lightning
+
+    class Module(lightning.LightningModule):
+        seen = 0
+
+        def validation_step(self, batch, _):
+            self.seen += len(batch)
+            self.log("in a step", 1.0, batch_size=len(batch), sync_dist=True)
+
+        def on_validation_epoch_end(self):
+            self.log("at the end", 1.0, batch_size=self.seen, sync_dist=True)
+
+    join_as(rank)
+    trainer = lightning.Trainer(accelerator="cpu", devices=2, strategy="ddp", logger=False)
+    loader = ValidationLoader(DataLoader(ValidationDataset(socket, transform=lambda *_: 1.0), 4))
+    assert trainer.validate(Module(), loader, verbose=False) == [{"in a step": 1, "at the end": 1}]
+
+
+def test_lightnings_means_are_exact_on_an_uneven_split_with_no_data_module(up, corpus, tmp_path):
+    write_split(tmp_path / "corpus", 21)
+    run_group(tmp_path, log_ones_under_lightning, [up(1, "--validation", "val").socket("w0")] * 2)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("kind", ["own", "compiled", "bart"])
+def test_the_trainers_loss_is_over_all_tokens_whether_or_not_a_model_shifts_them(up, corpus, tmp_path, kind):
+    from transformers import BartConfig, BartForCausalLM, TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    class Own(torch.nn.Embedding):
+        def forward(self, input_ids, labels):
+            logits = 3 * super().forward(input_ids)[:, :-1]
+            return {"loss": torch.nn.CrossEntropyLoss()(logits.flatten(0, 1), labels[:, 1:].flatten())}
+
+    def collate(numbers):
+        rows = [torch.arange(3, 6 + 2 * it) for it in numbers]
+        ids = torch.nn.utils.rnn.pad_sequence(rows, batch_first=True)
+        return {"input_ids": ids, "labels": ids.masked_fill(ids == 0, -100)}
+
+    torch.manual_seed(0)
+    bart = BartConfig(vocab_size=32, d_model=16, decoder_layers=1, decoder_attention_heads=2, init_std=0.7)
+    model = (BartForCausalLM(bart) if kind == "bart" else Own(32, 32)).eval()
+    write_split(tmp_path / "corpus", 11)
+    socket = up(1, "--validation", "val").socket("w0")
+    split = ValidationDataset(socket, transform=lambda key, _: int(Path(key).stem))
+    options = {"torch_compile_backend": "eager"} if kind == "compiled" else {}
+    arguments = TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=2, **options)
+    loss = Trainer(model, arguments, data_collator=collate).evaluate(split)["eval_loss"]
+    assert loss == pytest.approx(model(**collate(range(11)))["loss"].item(), rel=1e-5)

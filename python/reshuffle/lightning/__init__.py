@@ -5,7 +5,7 @@ from contextlib import ExitStack
 from functools import partial
 from typing import Any, cast
 
-from lightning.pytorch import Callback, LightningDataModule, Trainer
+from lightning.pytorch import LightningDataModule, Trainer
 from lightning.pytorch.loops import evaluation_loop, fit_loop, prediction_loop
 from lightning.pytorch.trainer.connectors import data_connector
 from lightning.pytorch.utilities import CombinedLoader
@@ -103,9 +103,6 @@ class DataModule(LightningDataModule):
         assert self.trainer, "only a Trainer can ask for this loader"
         assert self._validation is not None, "the hook is there only with a split"
         self._has_given_split = True
-        callbacks = self.trainer.callbacks  # type: ignore[attr-defined]
-        if not any(isinstance(it, _ExactMeans) for it in callbacks):
-            callbacks.append(_ExactMeans())
         return ValidationLoader(self._validation, dp_rank=data_parallel_rank(self.trainer))
 
     # Lightning saves a loader's state too, but never loads it if `estimated_stepping_batches` was read first.
@@ -244,21 +241,6 @@ def _batches_with_no_step(counts: dict[str, Any], loader: TrainerLoader) -> int:
         PositionUnknown,
     )
     return waiting[each]
-
-
-class _ExactMeans(Callback):
-    """Turns the counts behind `self.log`'s means into floats.
-
-    With `sync_dist`, Lightning averages them over the ranks. As integers, unequal ones would be rounded down.
-    """
-
-    def _count_in_floats(self, trainer: Trainer, *_: Any, **__: Any) -> None:
-        for metric in (trainer._results or {}).values():
-            if metric.is_tensor and metric.meta.is_mean_reduction:
-                metric.cumulated_batch_size = metric.cumulated_batch_size.to(metric.value.dtype)
-
-    on_validation_batch_end = on_validation_epoch_end = _count_in_floats
-    on_test_batch_end = on_test_epoch_end = _count_in_floats
 
 
 def _align(counts: dict[str, Any], saved: Saved) -> None:
