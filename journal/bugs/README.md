@@ -181,6 +181,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Additions, drops and manifests
 
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
+- [A trial cost a job its changes](changes/a-trial-cost-a-job-its-changes.md)
+- [A slow change went to the next job](changes/a-slow-change-went-to-the-next-job.md)
 - [An addition brought tokens of another width](changes/an-addition-of-wider-tokens.md)
 - [An addition overlooked shards that were rewritten at the same size](changes/an-addition-overlooked-rewritten-shards.md)
 - [An addition overlooked a rewritten Parquet file](changes/an-addition-overlooked-a-rewritten-table.md)
@@ -301,6 +303,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`up` added a worker back too late](masters/up-added-a-worker-back-too-late.md)
 - [A new master named a step that does not exist](masters/a-step-to-the-start-of-epoch-0.md)
 - [A standby repeated a launch that a silent master had begun](masters/a-standby-repeated-a-launch.md)
+- [A change of members that had given up undid a later one](masters/a-delayed-change-undid-a-later-one.md)
 
 ## Launches
 

@@ -14,7 +14,7 @@
 //! | `session` | running the command, and staying for as long as other machines need this one |
 //! | `nodes` | the settings of its nodes |
 //! | `room`, `store_warning` | the disk that its worker may need, which mirrors must leave, and the warning if they do not fit |
-//! | `keeper` | the command: its signals, its exit code, and that it leaves nothing behind |
+//! | `keeper`, `leftovers` | the command: its signals, its exit code, and that it leaves nothing behind |
 //! | `witness` | whether the command has had a signal already |
 //! | `masters`, `operator`, `newcomers`, `leavers` | asking the masters, adding machines that join later, and removing broken ones |
 //! | `stall`, `wait` | ending a launch that cannot go on, or cannot begin |
@@ -32,6 +32,7 @@ mod job;
 pub mod keeper;
 mod last_launch;
 mod leavers;
+mod leftovers;
 mod manifest;
 mod masters;
 mod meeting;
@@ -68,8 +69,8 @@ use reshuffle_program::{flags::Transport, host, logging};
 use reshuffle_shell::security::Security;
 use reshuffle_wire::access::Role;
 
-pub use self::{flags::LaunchFlags, folder::MachineFolder, room::LocalWorker};
 use self::{
+    fence::{CLAIM_IS_LOST, Claimant},
     keeper::Signals,
     meeting::Meeting,
     place::Place,
@@ -78,6 +79,7 @@ use self::{
     replace::REPLACED,
     session::{Session, stage_after},
 };
+pub use self::{flags::LaunchFlags, folder::MachineFolder, room::LocalWorker};
 
 const HEAD_ENDS_WITHIN: Duration = Duration::from_secs(3);
 /// A line with `--replace` that has joined a launch, and sees that replaced within this, was typed for the new one.
@@ -120,16 +122,18 @@ impl Launch {
         let mut meeting = self.attend()?;
         let (mut signals, mut recorded, mut has_begun, mut was_signalled) = (None, None, false, false);
         let (mut joined_at, mut is_being_named, mut is_dispensable) = (None, false, false);
+        let (mut claimant, mut left_out) = (None, Vec::new());
         let outcome = self.await_start(&mut meeting).and_then(|started| {
             let Some((mut start, clearing, unkept)) = started else {
                 logging::notice("the launch has succeeded, and did not need this spare");
                 return Ok(0);
             };
             meeting.share = None;
+            claimant = Claimant::new(self, &start)?;
             joined_at = Some(Instant::now());
             let record = self.record_of(&start);
             is_being_named = start.was_unnamed && record.name().is_some();
-            if start.is_head {
+            if start.is_head || self.folder.waited_for().is_some() {
                 self.warn_of_lost_changes(&start);
             }
             self.folder.begin(
@@ -162,14 +166,21 @@ impl Launch {
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;
             let outcome = session.run();
             (has_begun, was_signalled) = (session.has_begun(), session.was_signalled());
-            is_dispensable = session.is_dispensable();
+            (is_dispensable, left_out) = (session.is_dispensable(), session.left_out());
             self.name_the_offset(&start, |_, _| matches!(outcome, Ok(0)));
             outcome
         });
         let ended_at = Instant::now();
         let Meeting { mut attendee, head, .. } = meeting;
+        if outcome.is_ok() {
+            attendee.report_finished();
+        }
         attendee
             .leave(outcome.as_ref().map_or_else(|error| stage_after(error, is_dispensable), |_| Stage::Left));
+        if let Some(claimant) = claimant {
+            let goes_on = attendee.is_dismissed() && attendee.roll().end.is_none();
+            claimant.close(attendee.roll(), if goes_on { &[] } else { &left_out });
+        }
         if let Some(record) = recorded.filter(|record| record.may_go_on && attendee.ends_everywhere()) {
             // This only spares the next launch a doubt.
             _ = self.folder.record(&LastLaunch {
@@ -192,6 +203,9 @@ impl Launch {
             Err(_) if attendee.is_to_start_over() && !has_begun => {
                 Some("a machine was lost as the launch began; launching again with those that are left")
             }
+            Err(error) if !has_begun && error.to_string().ends_with(CLAIM_IS_LOST) => {
+                Some("another launch of this job has begun meanwhile; launching again after that one")
+            }
             Err(error) if has_joined_the_wrong_one && error.to_string().ends_with(REPLACED) => Some(
                 "this machine had joined the launch that is being replaced; launching again with the new one",
             ),
@@ -207,7 +221,8 @@ impl Launch {
 
     /// Says so if this launch may train on samples that were dropped.
     fn warn_of_lost_changes(&self, start: &Start) {
-        let is_on_new_machines = self.members.is_some() && start.follows.is_empty();
+        let has_run = self.members.is_some() || self.folder.waited_for().is_some_and(|it| it != start.launch);
+        let is_on_new_machines = has_run && start.follows.is_empty();
         let keeps_changes = self.args.manifest.is_some() || self.args.has_etcd();
         if let Some(earlier) = self.folder.changed_job().filter(|it| it.id() != start.job.id) {
             logging::warning(&format!(

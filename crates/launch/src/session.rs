@@ -14,19 +14,23 @@ use reshuffle_folder::write_output;
 use reshuffle_monitor::report;
 use reshuffle_node::Time;
 use reshuffle_program::{host::path_text, logging, nodes::Supervisor};
-use reshuffle_shell::ledger::FileLedger;
-use reshuffle_wire::{access::Role, control::ToMaster, status::Status};
+use reshuffle_shell::{ledger::FileLedger, uptime::uptime};
+use reshuffle_wire::{
+    access::Role,
+    control::ToMaster,
+    status::{LaunchReport, Status},
+};
 use rustix::process::{Signal, geteuid};
 
 use super::{
     Launch,
     agent_guard::{AgentGuard, Store, Treatment},
-    fence::{self, Fence, Permit},
+    fence::{self, CLAIM_IS_LOST, Fence, Permit, rules::Standing},
     inherited,
     keeper::{Keeper, Signals},
+    leftovers::Tag,
     nodes,
     operator::{Look, Lookout, Situation},
-    pause::uptime,
     rendezvous::{
         Attendee, PLACE_WAS_TAKEN,
         protocol::{FromHead, LastLaunch, Losses, NodeKind, Outsiders, Stage, Start},
@@ -38,8 +42,11 @@ use super::{
 
 /// How long a command that we stop has before it is killed. torchrun gives its ranks 30 s.
 pub const STOP_WITHIN: Duration = Duration::from_secs(40);
-/// How long a machine that nobody depends on waits for a silent head before it goes.
+/// How long a machine whose command has failed waits for a silent head before it goes.
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+/// A head that has not heard of a success would give the place to a spare, or leave that waiting. This outlasts any cut
+/// that the machine keeps its place over.
+const TELL_OF_SUCCESS_WITHIN: Duration = Duration::from_secs(35);
 /// With no head, how long the masters must know of no command that runs. Workers take a while to restart, or to move
 /// to another master.
 const ALL_ENDED_AFTER: Duration = Duration::from_secs(15);
@@ -73,10 +80,17 @@ pub struct Session<'a> {
     is_displaced: bool,
     /// What the command's ranks have been told.
     published: Losses,
+    publishing: Option<JoinHandle<Option<Losses>>>,
     stalls: Stalls,
     fence: Option<Fence>,
     /// With the address of torchrun's store. The head has none, since it keeps its place.
     agent_guard: Option<(AgentGuard, SocketAddr)>,
+    /// The command has ended, and is not started again.
+    has_finished: bool,
+    /// The command has succeeded, and this machine has stayed for as long as any other's was known to run.
+    has_seen_the_others_out: bool,
+    /// The leader's answer at the last look. Only another master could know better, so an only master's last one stands.
+    leaders_word: Option<LaunchReport>,
     /// The command has been killed, to be started again.
     is_restarting: bool,
     /// When this process was last told to stop.
@@ -135,9 +149,13 @@ impl<'a> Session<'a> {
             is_leaving: false,
             is_displaced: false,
             published: Losses::default(),
+            publishing: None,
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
             agent_guard: None,
+            has_finished: false,
+            has_seen_the_others_out: false,
+            leaders_word: None,
             is_restarting: false,
             signalled_at: None,
             inherits_the_report: false,
@@ -162,6 +180,14 @@ impl<'a> Session<'a> {
     /// Whether the others can do without this machine, and will evict it if it fails.
     pub fn is_dispensable(&self) -> bool {
         self.is_leaving || self.has_begun() && self.situation.is_rejoining
+    }
+
+    /// The workers that the job has gone on or come to its end without. Their commands would save an older state.
+    pub fn left_out(&self) -> Vec<String> {
+        let Some(LaunchReport { outsiders, silent, .. }) = &self.leaders_word else { return Vec::new() };
+        let unheard =
+            silent.iter().chain(&self.attendee.roll().silent).filter(|_| self.has_seen_the_others_out);
+        outsiders.iter().chain(unheard).cloned().collect()
     }
 
     /// Waits until the command may start. Returns an exit code if a signal comes first.
@@ -216,7 +242,11 @@ impl<'a> Session<'a> {
         if self.start.was_unnamed && self.record.name().is_some() {
             _ = self.launch.folder.record(&self.record);
         }
-        let mut keeper = Keeper::start(&self.launch.args.command, self.variables()?)?;
+        let mut keeper = Keeper::start(
+            &self.launch.args.command,
+            self.variables()?,
+            Tag::of(&self.launch.folder.path).ok(),
+        )?;
         self.obey_the_fence(&mut keeper);
         self.agent_guard =
             self.launch.place.torch_rendezvous.as_ref().filter(|_| !self.start.is_head).map(|it| {
@@ -245,8 +275,14 @@ impl<'a> Session<'a> {
             }
             Err(error) => {
                 self.attendee.report(stage_after(&error, self.is_dispensable()));
-                self.stop_command(keeper)?;
-                Err(error)
+                let signalled_before = self.signalled_at;
+                let code = self.stop_command(keeper)?;
+                if self.signalled_at != signalled_before {
+                    logging::warning(&format!("{error:#}"));
+                    Ok(code)
+                } else {
+                    Err(error)
+                }
             }
         };
         if let Some(path) = self.report_path() {
@@ -331,21 +367,11 @@ impl<'a> Session<'a> {
             }
             _ => {}
         }
-        // In the words of a master, which may hear of it first.
-        ensure!(
-            !self.fence.as_mut().is_some_and(Fence::has_a_successor),
-            "a later launch has taken the job over"
-        );
+        self.check_the_claim()?;
         self.situation.roll.clone_from(self.attendee.roll());
         // A disk that refuses this is the nodes' to report.
         _ = self.launch.folder.restore_marks(&self.record);
-        let losses = &self.situation.roll.losses;
-        if *losses != self.published
-            && self.launch.evicts()
-            && self.launch.folder.publish_losses(losses).is_ok()
-        {
-            self.published.clone_from(losses);
-        }
+        self.publish_losses();
         let may_move =
             self.start.is_head && self.launch.args.interface.is_none() && !self.address.is_loopback();
         if let Some(address) = self.situation.roll.head_address.filter(|it| may_move && *it != self.address) {
@@ -359,6 +385,32 @@ impl<'a> Session<'a> {
         let verdict = self.stalls.verdict(self.attendee.now(), &look, &self.situation);
         self.take_look(look);
         verdict.map_or(Ok(()), |line| Err(anyhow!(line)))
+    }
+
+    /// On a thread, since the machine must be able to leave while its disk hangs.
+    fn publish_losses(&mut self) {
+        if let Some(Ok(Some(losses))) = self.publishing.take_if(|it| it.is_finished()).map(JoinHandle::join) {
+            self.published = losses;
+        }
+        if self.publishing.is_none() && self.situation.roll.losses != self.published && self.launch.evicts() {
+            let (launch, losses) = (self.launch.clone(), self.situation.roll.losses.clone());
+            let publish = move || launch.folder.publish_losses(&losses).is_ok().then_some(losses);
+            self.publishing = Some(Signals::kept_from_threads(|| reshuffle_threads::spawn(publish)));
+        }
+    }
+
+    fn check_the_claim(&mut self) -> Result<()> {
+        let Some(fence) = &mut self.fence else { return Ok(()) };
+        match fence.standing() {
+            Standing::Superseded if !fence.was_named() && !self.start.is_late() => bail!(CLAIM_IS_LOST),
+            // In the words of a master, which may hear of it first.
+            Standing::Superseded => bail!("a later launch has taken the job over"),
+            Standing::Displaced if !self.has_finished => {
+                self.is_displaced = true;
+                bail!("{PLACE_WAS_TAKEN}, or the launch has ended without it")
+            }
+            _ => Ok(()),
+        }
     }
 
     fn take_look(&mut self, Look { reports, leader, status, has_told_of_end }: Look) {
@@ -383,6 +435,8 @@ impl<'a> Session<'a> {
             self.inherits_the_report =
                 is_first_away && leader == self.start.roles.number_of(NodeKind::Master);
         }
+        let earlier = self.leaders_word.take().filter(|_| self.start.masters.len() == 1);
+        self.leaders_word = reports.iter().find(|it| it.leads).cloned().or(earlier);
         self.has_told_of_end = has_told_of_end;
         self.take_status(status);
         let Some(best) = reports.iter().min_by_key(|report| report.awaited.is_some()) else { return };
@@ -501,8 +555,8 @@ impl<'a> Session<'a> {
     }
 
     /// When all machines are stopped, our signal may come just after the head has left. The command then gets as long
-    /// to save as if the signal had come first.
-    fn stop_command(&mut self, mut keeper: Keeper) -> Result<()> {
+    /// to save as if the signal had come first. Returns its exit code.
+    fn stop_command(&mut self, mut keeper: Keeper) -> Result<u8> {
         if keeper.paused_at().is_some() || self.is_displaced {
             keeper.kill()
         } else {
@@ -510,7 +564,10 @@ impl<'a> Session<'a> {
             keeper.free_the_agent();
         }
         let (began, mut patience) = (Instant::now(), STOP_WITHIN);
-        while keeper.exit_code(self.nodes.nodes().map(|node| node.pid))?.is_none() {
+        loop {
+            if let Some(code) = keeper.exit_code(self.nodes.nodes().map(|node| node.pid))? {
+                return Ok(code);
+            }
             self.attendee.next();
             if self.signals.pending().any(|signal| signal.is_to_stop()) {
                 self.signalled_at = Some(self.attendee.now());
@@ -520,13 +577,18 @@ impl<'a> Session<'a> {
                 keeper.kill();
             }
         }
-        Ok(())
+    }
+
+    fn finish_as(&mut self, stage: Stage) {
+        self.has_finished = true;
+        self.attendee.report_finished();
+        self.attendee.report(stage);
     }
 
     /// Keeps a master running while other machines' commands save after a signal. One that may not ask etcd has its
     /// permit from the masters alone.
     fn serve_those_that_save(&mut self) {
-        self.attendee.report(Stage::Stopped);
+        self.finish_as(Stage::Stopped);
         while self.fence.as_mut().map(Fence::permit) == Some(Permit::Valid)
             && self.attendee.roll().stopping.iter().any(|worker| *worker != self.start.worker)
             && !self.attendee.is_dismissed()
@@ -543,10 +605,11 @@ impl<'a> Session<'a> {
         }
         let is_for_good = code == 0 || self.launch.place.machines.is_fixed();
         (self.situation.is_command_running, self.situation.has_ended) = (false, is_for_good);
-        self.attendee.report(if code == 0 { Stage::Succeeded } else { Stage::Failed });
+        self.finish_as(if code == 0 { Stage::Succeeded } else { Stage::Failed });
         if !is_for_good {
             // So that it can be evicted, if the launcher goes on without this machine.
             self.nodes.stop(Role::Worker);
+            self.situation.has_given_up_its_name = !self.start.is_head;
         }
         // The masters must not take this machine for lost, and go on without it.
         let must_tell = code != 0 && is_for_good && self.launch.evicts();
@@ -559,6 +622,7 @@ impl<'a> Session<'a> {
                 return;
             }
         }
+        self.has_seen_the_others_out = code == 0;
     }
 
     /// The head says. If that is lost and the job goes on, the masters do.
@@ -572,8 +636,11 @@ impl<'a> Session<'a> {
         if self.attendee.is_dismissed() {
             return false;
         }
-        if code != 0 || self.start.needs_the_head && !has_nodes {
+        if code != 0 {
             return silence < LEAVE_WITHIN;
+        }
+        if self.start.needs_the_head && !has_nodes {
+            return silence < TELL_OF_SUCCESS_WITHIN;
         }
         let patience = match has_nodes && !self.have_all_ended {
             true => self.launch.longest_silence().max(ALL_ENDED_AFTER),

@@ -103,7 +103,6 @@ impl Stage {
         let (data, lease) = Default::default();
         let mut config = WorkerConfig {
             launch: None,
-            rejoins: false,
             job: None,
             identity: Identity { name: "w0".into(), incarnation: Incarnation(1) },
             masters: vec!["m0".into()],
@@ -929,7 +928,13 @@ fn a_sample_of_an_addition_that_no_record_tells_of_does_not_pass_for_one_of_the_
         name: "next".into(),
         weight: Weight::ONE,
         sizes: SizeProfile::of(1, |_| 1),
-        addition: Addition { digest: [1; 32], samples: 1, flags: Vec::new(), extends: Vec::new() },
+        addition: Addition {
+            digest: [1; 32],
+            samples: 1,
+            flags: Vec::new(),
+            extends: Vec::new(),
+            read_as: None,
+        },
         sources_before: 1,
         not_before: 0,
     };

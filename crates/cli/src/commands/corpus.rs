@@ -16,6 +16,7 @@ use reshuffle_plan::{
 use reshuffle_program::{
     corpus::{SelectionFlags, named_source},
     job_corpus::JobManifests,
+    kept_changes::KeptChanges,
     logging,
     pinning::ManifestPlace,
     reached::Reached,
@@ -24,14 +25,14 @@ use reshuffle_program::{
 use reshuffle_vetting::Verdicts;
 use reshuffle_wire::{
     control::{LaunchId, ToMaster},
+    record::MeantJob,
     status::{Presence, Status},
 };
 
 use super::{
     added_source::{AddedFlags, refuse_classes_at_another_depth},
     corpus_keeping::{
-        need_for_a_place, own_place, place_that_lacks_changes, rule_out_a_missing_mount,
-        rule_out_a_stray_master, rule_out_a_twin,
+        need_for_a_place, own_place, place_that_lacks_changes, rule_out_a_missing_mount, rule_out_a_twin,
     },
 };
 use crate::run_argument::{RunArgument, Unconfirmed};
@@ -209,7 +210,9 @@ impl Args {
         };
         let (sizes, digest) = (manifest.sizes().clone(), manifest.digest());
         let flags = corpus.to_args()?.into_iter().chain(verdicts.to_args()).collect();
-        let addition = Addition { digest, samples: sizes.samples(), flags, extends };
+        let slot = |place| KeptChanges::beside(&place).slot_for(&job.spec, name, digest);
+        let read_as = job.manifests.pinned().cloned().map_or(Ok(None), slot).context("nothing was added")?;
+        let addition = Addition { digest, samples: sizes.samples(), flags, extends, read_as };
         let what = if job.grid.added().any(|(source, it)| source.name == name && it.digest == digest) {
             format!(
                 "{name} has no file that is new to the job; its last {} samples were added earlier",
@@ -240,7 +243,7 @@ impl Args {
         }
         // For a sender that shares the job's folder, and not this user's cache.
         _ = job.manifests.keep_beside(&job.manifests.own_place(), Some(&manifest));
-        let grid = self.put(change)?;
+        let grid = self.put(job, change)?;
         let added = grid.added().find(|(source, it)| source.name == name && it.digest == digest);
         Ok((
             added
@@ -264,7 +267,7 @@ impl Args {
         let samples = SampleSet::from_iter(found.into_iter().flatten());
         // A master could not even read a list that is far too long.
         job.spec.changed(&CorpusChange::Drop(samples.clone()), None)?;
-        let grid = self.put(CorpusChange::Drop(samples.clone()))?;
+        let grid = self.put(job, CorpusChange::Drop(samples.clone()))?;
         let last = grid.removals.iter().rfind(|it| it.samples.iter().any(|&id| samples.has(id)));
         let from_epoch = last.context("the master has lost the change; repeat it")?.from_epoch;
         let unconfirmed = |line| Unconfirmed(format!("the job has dropped the samples, but {line}"));
@@ -278,9 +281,7 @@ impl Args {
 
     /// Fails if only the job's own disks would have these settings, unless the operator accepts that.
     fn accept_the_keeping(&self, job: &Job, spec: &JobSpec) -> Result<(), String> {
-        let placed = rule_out_a_stray_master(&job.status, spec)
-            .and_then(|()| rule_out_a_missing_mount(&job.status, spec));
-        match placed.map_err(|error| format!("{error:#}")) {
+        match rule_out_a_missing_mount(&job.status, spec).map_err(|error| format!("{error:#}")) {
             Err(line) if self.accepts_disks_only(&job.status) => logging::warning(&line),
             outcome => outcome?,
         }
@@ -321,8 +322,9 @@ impl Args {
     }
 
     /// Returns once the ballot has passed.
-    fn put(&self, change: CorpusChange) -> Result<GridSpec> {
-        let status = self.run.ask(&ToMaster::ChangeCorpus(change.into()))?;
+    fn put(&self, job: &Job, change: CorpusChange) -> Result<GridSpec> {
+        let meant = MeantJob::new(job.status.job.clone(), &job.spec);
+        let status = self.run.ask(&ToMaster::ChangeCorpus((meant, change).into()))?;
         if let Some(place) = place_that_lacks_changes(&status).filter(|_| !self.accepts_disks_only(&status)) {
             bail!(Unconfirmed(format!(
                 "the master has written it beside {place}, but this machine does not see it there; give the masters a \

@@ -12,7 +12,7 @@ use reshuffle_wire::{
     record::{JobName, JobRecord, RecordLabel},
 };
 
-use super::Council;
+use super::{Council, remote::Serial};
 
 /// Each member is sent the whole list of dropped samples, and a master's unsent messages are bounded.
 const DROPPED_BYTES_FOR_ALL: usize = 1 << 30;
@@ -33,6 +33,8 @@ pub struct KnownChanges {
     has_only_takedowns: bool,
     /// Why no job can have all of them, if that is so.
     excess: Option<String>,
+    /// The record may lack a takedown that was confirmed before any later question of a worker's.
+    pub(super) last_answerable: Serial,
     /// What that was worked out for: the run, name and changes of the latest record. Absent if it is out of date.
     basis: Option<(RunId, Option<JobName>, u64)>,
 }
@@ -42,7 +44,8 @@ impl Council {
     pub fn take_kept_changes(&mut self, name: Option<JobName>, spec: JobSpec) -> Result<(), String> {
         if self.current().is_some_and(|it| it.payload.spec.is_same_job(&spec) && stands_against(it, &spec)) {
             return Err("the job record has added other samples than the change files beside --manifest; to go on \
-                        from the record, give a copy of the manifest, and to go on from the files, an empty --dir"
+                        from the record, give a copy of the manifest and its takedowns, with --moved-from, and to go on from the \
+                        files, an empty --dir"
                 .into());
         }
         self.changes.kept.retain(|it| it.0 != name || !it.1.is_same_job(&spec));
@@ -84,6 +87,17 @@ impl Council {
         }
     }
 
+    pub fn take_changes_in_etcd(&mut self, record: &JobRecord) -> Result<(), String> {
+        if self.objection_to_changes("etcd", &RecordLabel::of(record), record).is_some() {
+            return Err("this master's folder has added other samples to the job than its record in etcd has, and no job \
+                        can have both; to go on from etcd, give this machine an empty --dir, and to go on from the \
+                        folder, delete the job's keys in etcd"
+                .into());
+        }
+        self.take_changes_of(record);
+        Ok(())
+    }
+
     /// Whether a holder's record must be fetched before it is overwritten. A proposal that was passed over need not be.
     pub(super) fn may_have_unknown_changes(&self, theirs: &RecordLabel) -> bool {
         self.records.latest_label().is_some_and(|ours| {
@@ -92,6 +106,12 @@ impl Council {
                 && self.is_of_the_job(theirs)
                 && !self.changes.taken_in.contains(&(theirs.run, theirs.changes))
         })
+    }
+
+    /// Whether a confirmed change would be lost if this record were overwritten.
+    pub(super) fn lacks_changes_of(&self, label: &RecordLabel, record: &JobRecord) -> bool {
+        let all = self.complete_settings().or(self.latest().map(|it| &it.payload.spec));
+        self.may_have_unknown_changes(label) && record.payload.spec.changes_beyond(all).is_some()
     }
 
     /// Why a holder's record can neither be taken nor overwritten: it and the job have each added other samples.
@@ -155,6 +175,12 @@ impl Council {
     /// The job's settings with every change that is known, if they lack any.
     pub fn complete_settings(&self) -> Option<&JobSpec> {
         self.changes.complete.as_ref()
+    }
+
+    /// Whether the current record has every change that is known.
+    pub fn has_committed_all_changes(&self) -> bool {
+        let is_the_latest = |it: &JobRecord| it.payload.spec.changes_mark() == self.changes_mark();
+        self.complete_settings().is_none() && self.current().is_some_and(is_the_latest)
     }
 
     /// What to tell an operator if those settings are impossible. No holder would take them, or read them back.

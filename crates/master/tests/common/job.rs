@@ -14,7 +14,9 @@ use reshuffle_wire::{
     status::Status,
 };
 
-use super::{EVICT_AFTER_S, TestLedger, Worker, body_of, change, named, spec, start_master, status_of};
+use super::{
+    EVICT_AFTER_S, Store, TestLedger, Worker, body_of, change, named, spec, start_master, status_of,
+};
 
 const TICK: Duration = Duration::from_millis(20);
 
@@ -35,6 +37,7 @@ pub struct Job {
     pub spec: JobSpec,
     pub ledgers: Vec<TestLedger>,
     pub workers: Vec<Worker>,
+    pub store: Store,
     /// What a sender keeps reporting to the first master, if one runs.
     pub sender: Option<SenderReport>,
     sender_link: Option<Port>,
@@ -45,6 +48,7 @@ pub struct Job {
     pub answer: Option<Order>,
     pub now: Time,
     masters: BTreeMap<usize, (Master, Outbox)>,
+    ids: BTreeMap<usize, MasterId>,
     peers: BTreeMap<Port, Peer>,
     unread: Vec<(Port, Option<Bytes>)>,
     last_id: u32,
@@ -65,6 +69,7 @@ impl Job {
             spec: spec(),
             ledgers,
             workers,
+            store: Store::default(),
             sender: None,
             sender_link: None,
             are_masters_cut_off,
@@ -72,6 +77,7 @@ impl Job {
             answer,
             now,
             masters,
+            ids: BTreeMap::new(),
             peers,
             unread,
             last_id,
@@ -108,16 +114,22 @@ impl Job {
         Vec::from_iter(links).into_iter().for_each(|port| self.close(port));
         self.unread.retain(|(port, _)| port.0 != master);
         self.masters.remove(&master);
+        self.store.forget(master);
     }
 
     pub fn restart_master(&mut self, master: usize) {
         self.stop_master(master);
         let id = self.new_id();
         let config = MasterConfig { id: MasterId(id), fresh_run: RunId(id.into()), ..self.config.clone() };
+        self.ids.insert(master, config.id);
         self.masters.insert(
             master,
             (start_master(config, self.spec.clone(), &self.ledgers[master], self.now), Outbox::default()),
         );
+    }
+
+    pub fn id_of(&self, master: usize) -> MasterId {
+        self.ids[&master]
     }
 
     pub fn wipe_master(&mut self, master: usize) {
@@ -200,6 +212,10 @@ impl Job {
         self.status(master).next.and_then(|next| next.blocked).unwrap_or_default()
     }
 
+    pub fn awaited(&self, master: usize) -> String {
+        self.status(master).next.map(|next| next.waiting_for).unwrap_or_default()
+    }
+
     /// Whether it does after five seconds.
     pub fn leads(&mut self, master: usize) -> bool {
         self.run_for(5);
@@ -219,6 +235,18 @@ impl Job {
 
     pub fn request(&mut self, master: usize, request: ToMaster) {
         let port = self.connect(master, Peer::Operator).unwrap();
+        self.request_on(port, request);
+    }
+
+    /// Asks for the status, as an operator does first, and returns the link for the request that follows.
+    pub fn call(&mut self, master: usize) -> Port {
+        let port = self.connect(master, Peer::Operator).unwrap();
+        self.request_on(port, ToMaster::AskStatus);
+        self.tick();
+        port
+    }
+
+    pub fn request_on(&mut self, port: Port, request: ToMaster) {
         self.unread.push((port, Some(body_of(&request))));
         self.answer = None;
     }
@@ -282,6 +310,7 @@ impl Job {
             if let Some((master, out)) =
                 self.masters.get_mut(&number).filter(|_| Some(number) != self.paused_master)
             {
+                self.store.serve(self.now, number, master, out);
                 master.poll(self.now, out);
                 std::mem::take(&mut out.actions)
                     .into_iter()

@@ -4,6 +4,7 @@ mod founding;
 mod given_manifest;
 mod identity;
 mod machine;
+mod moves;
 mod takedown_looks;
 
 use std::{
@@ -26,6 +27,7 @@ use reshuffle_program::{
     kept_changes::{ChangedJobs, KeptChanges},
     nodes::MasterSettings,
     pinning::ManifestPlace,
+    takedowns::are_said_to_be_none,
 };
 use reshuffle_shell::{
     Network,
@@ -45,6 +47,7 @@ use self::{
     founding::Indexer,
     identity::{GivenCorpus, GivenFlags, completed},
     machine::Running,
+    moves::Move,
     takedown_looks::TakedownLooks,
 };
 use super::node;
@@ -84,11 +87,19 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     let is_supervised = args.corpus.is_supervised();
     let recorded = saved.as_ref().map(|it| it.logbook.corpus.clone()).unwrap_or_default();
     // A place that this master's record has is not mistyped. The job waits for it only when it must read the changes.
-    let is_recorded = |place: &ManifestPlace| record.is_some() && recorded.pinned == place.to_string();
+    let view = args.corpus.view();
+    let is_recorded = |place: &ManifestPlace| {
+        record.is_some()
+            && recorded.pinned == place.to_string()
+            && view.is_none_or(|it| it.as_str() == recorded.view)
+    };
+    let mut expected = given.expected(&args.job, args.job_name.name().is_some());
     if let Some(place) = args.corpus.pinned()?.filter(|it| !is_supervised && !is_recorded(it)) {
-        network.reject_callers_during(|| {
-            given_manifest::require(&place, args.corpus.view(), args.keep_trying)
-        })??;
+        network.reject_callers_during(|| given_manifest::require(&place, view, args.keep_trying))??;
+        // A master that names no samples, only the manifest's place, may lead a job on any of its views.
+        if view.is_some() || args.corpus.location()?.is_some() {
+            network.reject_callers_during(|| given_manifest::insist_on(&place, view, &mut expected))??;
+        }
     }
     let mut corpus = args
         .corpus
@@ -102,7 +113,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         id: MasterId::default(),
         fresh_run: RunId::default(),
         job: args.job_name.name().or(record.and_then(|record| record.payload.name.as_ref())).cloned(),
-        expected: given.expected(&args.job, args.job_name.name().is_some()),
+        expected,
         members,
         launch: args.launch,
         link: Arc::new(move |spec| job.link(spec)),
@@ -115,7 +126,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     let has_readers =
         args.job.grid.key().is_some() || record.is_some_and(|it| it.payload.spec.grid.is_some());
     config.corpus.pinned = args.corpus.pinned()?.map(|it| it.to_string()).unwrap_or_default();
-    let paths = &completed(&config.corpus, &recorded, is_supervised);
+    let paths = &completed(&config.corpus, &recorded);
     let mut changed = ChangedJobs::default();
     if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
         let read =
@@ -139,6 +150,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         corpus,
         knows_its_job: false,
         is_supervised,
+        moved_from: args.corpus.moved_from.place()?,
     };
     if let Some(saved) = saved.as_ref().filter(|_| record.is_some()) {
         node.check(saved)?;
@@ -179,6 +191,7 @@ struct MasterNode {
     /// The master's corpus has been held against a record.
     knows_its_job: bool,
     is_supervised: bool,
+    moved_from: Option<ManifestPlace>,
     indexer: Indexer,
     advice: Advice,
 }
@@ -210,14 +223,14 @@ impl MasterNode {
         &mut self,
         network: &mut Network,
         found: Saved,
-        recalled: Option<JobRecord>,
+        (recalled, passed_over): (Option<JobRecord>, Vec<JobRecord>),
         storage: impl Storage,
         lease: Option<&LeaderLease>,
     ) -> Exit {
         let mut config = MasterConfig {
             id: MasterId(host::random() as u32),
             fresh_run: RunId(u128::from(host::random()) << 64 | u128::from(host::random())),
-            corpus: completed(&self.config.corpus, &found.logbook.corpus, self.is_supervised),
+            corpus: completed(&self.config.corpus, &found.logbook.corpus),
             ..self.config.clone()
         };
         config.corpus.etcd_name.clone_from(&self.config.corpus.etcd_name);
@@ -225,19 +238,25 @@ impl MasterNode {
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
         let keeper = ChangeKeeper::start(config.corpus.clone());
         let waker = network.waker();
-        let looks = TakedownLooks::start(config.corpus.manifest.clone(), move || _ = waker.wake());
+        let moving = Move::new(self.moved_from.clone());
+        let looks = TakedownLooks::new(config.corpus.manifest.clone(), moving, move || _ = waker.wake());
         let ledger = Box::new(LedgerThread::start(storage, network.waker()));
         let mut master = match Master::new(config, Some(found), ledger, network.now()) {
             Ok(master) => master,
             Err(exit) => return exit,
         };
         master.report_indexing_by(reshuffle_program::progress::latest_indexing);
-        // A line of `run` or `up` is the one that new machines are given.
+        if are_said_to_be_none() {
+            master.expect_no_takedowns();
+        }
         if self.is_supervised {
             master.note_supervision();
         }
         if let Some(record) = recalled {
             master.recall(network.now(), record);
+        }
+        if let Err(line) = passed_over.iter().try_for_each(|record| master.take_changes_in_etcd(record)) {
+            return Exit::Fatal(line);
         }
         let mut running =
             Running::new(master, &mut self.indexer, &mut self.advice, keeper, looks, lease, needs_corpus_at);
@@ -253,7 +272,7 @@ impl MasterNode {
     ) -> Result<()> {
         loop {
             let exit = match self.load_folder(&mut ledger, dir, address) {
-                Ok(found) => self.lead(&mut network, found, None, ledger.clone(), None),
+                Ok(found) => self.lead(&mut network, found, Default::default(), ledger.clone(), None),
                 Err(exit) => exit,
             };
             step_down(&mut network, exit)?;
@@ -291,8 +310,8 @@ impl MasterNode {
         loop {
             let won = network
                 .answer_callers_during(&mut standby, || candidate.win(&mut |saved| self.check(saved)))?;
-            let Leadership { lease, ledger, found, recalled } = won?;
-            let exit = self.lead(&mut network, found, recalled, ledger, Some(&lease));
+            let Leadership { lease, ledger, found, recalled, passed_over } = won?;
+            let exit = self.lead(&mut network, found, (recalled, passed_over), ledger, Some(&lease));
             drop(lease);
             step_down(&mut network, exit)?;
         }

@@ -15,7 +15,7 @@ use reshuffle_wire::{
 };
 
 use super::{
-    ANSWER_WITHIN, Etcd, EtcdLedger, FolderCopy, FormerName,
+    Etcd, EtcdLedger, FolderCopy, FormerName,
     lease::{LEASE, LeaderLease},
     runs::RunKeys,
 };
@@ -58,6 +58,8 @@ pub struct Leadership {
     pub found: Saved,
     /// The folder's copy of the record, if etcd has lost that.
     pub recalled: Option<JobRecord>,
+    /// The records in etcd that the master does not start from: those of other runs, and one that its folder outranks.
+    pub passed_over: Vec<JobRecord>,
 }
 
 type Check<'a> = &'a mut dyn FnMut(&Saved) -> Result<(), Exit>;
@@ -119,7 +121,7 @@ impl Candidate {
     /// Takes the lead if it is vacant, or held by a master that is left over from an earlier launch.
     /// Returns nothing if this master must stand by for now.
     fn try_to_win(&mut self, check: Check) -> Result<Option<Leadership>, Failure> {
-        let leader = self.etcd.leader(ANSWER_WITHIN).map_err(Failure::EtcdUnavailable)?;
+        let leader = self.etcd.leader().map_err(Failure::EtcdUnavailable)?;
         if leader.is_none() || self.copied_at.is_none_or(|at| at.elapsed() >= COPY_EVERY) {
             let saved = self.look(check)?;
             // A takeover must not wait for this master's disk.
@@ -142,7 +144,9 @@ impl Candidate {
         let (stored, found) = self.read()?;
         check(&found).map_err(Failure::Fatal)?;
         let ledger = EtcdLedger::new(self.etcd.clone(), lease.id, stored, self.copy.clone());
-        Ok(Some(Leadership { lease, ledger, recalled: self.lost_record(&found), found }))
+        let mut passed_over = self.etcd.records().map_err(Failure::EtcdUnavailable)?;
+        passed_over.retain(|it| found.holder.record() != Some(it));
+        Ok(Some(Leadership { lease, ledger, recalled: self.lost_record(&found), passed_over, found }))
     }
 
     fn lost_record(&self, found: &Saved) -> Option<JobRecord> {
