@@ -131,7 +131,8 @@ def test_between_peers_an_early_jump_to_a_lighter_slice_keeps_what_is_owed(up, t
 def test_between_peers_the_rest_of_an_epoch_starts_early(up, corpus):
     cluster = up(4, "--transport", "peers", "--peer-rate", "100kbit")
     whole = cluster.epoch(0)
-    saved = reshuffle.checkpoint(cluster.workers, {"w0": 0, "w1": 0, "w2": 0, "w3": 301}, epoch=0)
+    counts = {"w0": 0, "w1": 0, "w2": 0, "w3": 301}
+    saved = reshuffle.checkpoint(cluster.workers, counts, job=whole["w0"].job, epoch=0)
     parts = cluster.epoch(0, checkpoint=saved, early_start=True)
     assert parts["w0"].keys[0] == whole["w0"].keys[0]
     assert parts["w3"][0] == corpus[whole["w0"].keys[len(parts["w0"])]]

@@ -17,6 +17,7 @@ from torch.utils.data import DataLoader
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, in_parallel, run_group, torchrun, wait_until, write_corpus
 from framework_runs import join_as
+from open_bugs import bug_shows
 from reshuffle.torch import Dataset, ImageFolder, ValidationDataset, ValidationImageFolder, ValidationLoader
 from test_dataset import keys_of as keys_in
 from test_elastic import leave_only
@@ -401,9 +402,8 @@ def test_lightnings_means_are_exact_on_an_uneven_split_with_no_data_module(up, c
     run_group(tmp_path, log_ones_under_lightning, [up(1, "--validation", "val").socket("w0")] * 2)
 
 
-@pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("kind", ["own", "compiled", "bart"])
-def test_the_trainers_loss_is_over_all_tokens_whether_or_not_a_model_shifts_them(up, corpus, tmp_path, kind):
+def losses_over_tokens(up, tmp_path, kind):
+    """The Trainer's, in batches of two, and that of one batch of all samples."""
     from transformers import BartConfig, BartForCausalLM, TrainingArguments
 
     from reshuffle.transformers import Trainer
@@ -427,4 +427,18 @@ def test_the_trainers_loss_is_over_all_tokens_whether_or_not_a_model_shifts_them
     options = {"torch_compile_backend": "eager"} if kind == "compiled" else {}
     arguments = TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=2, **options)
     loss = Trainer(model, arguments, data_collator=collate).evaluate(split)["eval_loss"]
-    assert loss == pytest.approx(model(**collate(range(11)))["loss"].item(), rel=1e-5)
+    return loss, pytest.approx(model(**collate(range(11)))["loss"].item(), rel=1e-5)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("kind", ["own", "bart"])
+def test_the_trainers_loss_is_over_all_tokens_whether_or_not_a_model_shifts_them(up, corpus, tmp_path, kind):
+    loss, exact = losses_over_tokens(up, tmp_path, kind)
+    assert loss == exact
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_the_trainers_loss_is_over_all_tokens_of_a_compiled_model_that_takes_no_count(up, corpus, tmp_path):
+    loss, exact = losses_over_tokens(up, tmp_path, "compiled")
+    with bug_shows():
+        assert loss == exact

@@ -99,6 +99,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signal became a bad sample](trainers/a-signal-became-a-bad-sample.md)
 - [Virtual local ranks waited for ever](trainers/virtual-local-ranks.md)
 - [Three silent defaults](trainers/three-silent-defaults.md)
+- [Validation's means were not exact](trainers/validations-means-were-not-exact.md)
 - [A bare iterator failed in a split model](trainers/a-bare-iterator-in-a-split-model.md)
 - [Each validation of a split model leaked a process group](trainers/each-validation-leaked-a-process-group.md)
 - [A late rank took its replica back to an empty rest](trainers/a-late-rank-and-an-empty-rest.md)

@@ -1,7 +1,8 @@
 """Finds out over how many tokens a loss is a mean, where nothing says whether the model shifts its labels."""
 
 import inspect
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -17,6 +18,18 @@ class Means(TorchFunctionMode):
     def __init__(self) -> None:
         super().__init__()
         self._means: list[tuple[torch.Tensor, torch.Tensor]] = []
+        self._is_of_use = True
+
+    @contextmanager
+    def noting(self, has_tokens: bool) -> Iterator[None]:
+        """Surrounds a batch. A model that shows no such mean, as a compiled one, is then left alone."""
+        self._means = []
+        if not (has_tokens and self._is_of_use):
+            yield
+            return
+        with self:
+            yield
+        self._is_of_use = bool(self._means)
 
     def __torch_function__(
         self,
