@@ -117,13 +117,10 @@ impl Cluster {
         let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
         let home = given_manifest.and_then(GivenManifest::home);
         let place = home.filter(|_| job.grid.key().is_some());
-        let read_changes = || place.map(|it| KeptChanges::read(it, name.as_ref())).transpose();
-        // A denial can mean "missing" only once the manifest is there.
-        let early = match read_changes() {
-            Err(error) if error.awaits_other_keys() => None,
-            outcome => outcome?,
-        };
-        changed.extend(early.iter().flat_map(kept_changes::ChangedJobs::all));
+        // A mistyped place is refused, and not waited for.
+        place.filter(|it| !matches!(it.exists(), Ok(true))).map(ManifestPlace::open_existing).transpose()?;
+        let kept = place.map(|it| KeptChanges::read(it, name.as_ref())).transpose()?.unwrap_or_default();
+        changed.extend(kept.all());
         let allow_for_changes = &|manifest: &_| kept_changes::allow_for(manifest, job, &changed);
         let manifest = folder.index(
             &folder.with_staging(corpus),
@@ -135,7 +132,6 @@ impl Cluster {
         job.check_view(&manifest)?;
         let takedowns = home.map(|it| Takedowns::admit(it, &manifest, place.is_some())).transpose()?;
         allow_for_changes(&manifest)?;
-        let kept = if early.is_some() { early } else { read_changes()? }.unwrap_or_default();
         if let Some((home, takedowns)) = home.zip(takedowns.as_ref()) {
             OwnDrops { job, recorded: &changed, takedowns }.warn_of_others(&kept, home, &manifest);
         }

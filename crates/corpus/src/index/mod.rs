@@ -2,6 +2,7 @@
 
 pub(crate) mod addition;
 mod bad_rows;
+mod between_sources;
 mod classes;
 mod files;
 mod given;
@@ -14,7 +15,6 @@ mod ranking;
 pub(crate) mod records;
 mod recover;
 mod schemas;
-mod shared_files;
 mod sorter;
 pub(crate) mod split_names;
 mod synthetic;
@@ -24,7 +24,7 @@ pub(crate) mod vetter;
 
 pub use addition::{Adding, JobSource, NewFiles, globs_for_own_files};
 pub use given::{Strays, check_files, check_files_privately, is_a_bare_folder};
-pub use make::{index, remake, set_aside_from, take_back};
+pub use make::{index, remake, set_aside_extension, take_back};
 pub use options::IndexOptions;
 pub(crate) use outline::Outline;
 pub use recover::index_the_oldest;

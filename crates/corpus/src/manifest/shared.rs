@@ -1,19 +1,16 @@
 //! A manifest at a URL, which one machine writes and all read. Each works from a copy in its cache.
 
-use std::{
-    fs,
-    io::Write,
-    path::{Path, PathBuf},
-    thread,
-    time::Duration,
-};
+use std::{collections::BTreeMap, fs, mem, path::PathBuf, thread, time::Duration};
 
-use reshuffle_folder::{create_anew, create_parents, refuse_planted};
+use reshuffle_folder::{create_anew, refuse_planted};
 
 use super::{Manifest, beside};
 use crate::{
-    CorpusError, Location, ObjectUrl, Selection, default_manifest_path, error::DENIED, file_kind::marks,
-    parallel::unique_number, progress::ProgressMeter, source::LoneObject,
+    CorpusError, Location, ObjectUrl, Selection, default_manifest_path,
+    error::{DENIED, GRANT_ALL, MAY_EXIST, WITHHELD},
+    file_kind::marks,
+    progress::ProgressMeter,
+    source::{Content, File, LoneObject, Patience, Stamp},
 };
 
 const DENIALS_OF_A_MISSING_OBJECT: u32 = 3;
@@ -30,21 +27,24 @@ impl SharedManifest {
     /// No more is read of a file beside a manifest. A job's changes fit into one message, and into this as JSON.
     pub const MAX_BYTES_BESIDE: u64 = 128 << 20;
 
+    fn object(&self) -> Result<LoneObject<'_>, CorpusError> {
+        LoneObject::new(&self.0, Patience::Waits)
+    }
+
     pub fn exists(&self) -> Result<bool, CorpusError> {
-        LoneObject::new(&self.0)?.exists()
+        self.object()?.exists()
     }
 
     /// `None` if nobody has written it yet.
     pub fn fetch(&self) -> Result<Option<Manifest>, CorpusError> {
-        let (object, path) = (LoneObject::new(&self.0)?, self.path_of_copy());
+        let (object, path) = (self.object()?, self.path_of_copy());
         let (unfinished, failed) = (beside(&path, ".unfinished"), CorpusError::writing(&path));
         refuse_planted(&path).map_err(&failed)?;
         let _lock = ProgressMeter::new(&|_| {}).lock(&beside(&path, ".lock")).map_err(&failed)?;
         let file = create_anew(&unfinished, 0o600).map_err(&failed)?;
         let fetch = || {
-            if !object.download(&file, &unfinished, u64::MAX)? {
-                return Ok(None);
-            }
+            let Some(found) = object.find()? else { return Ok(None) };
+            object.copy(&found, &file, &unfinished, u64::MAX)?;
             Manifest::open(&unfinished).map_err(|error| self.unreadable(&error))?;
             file.sync_all().and_then(|()| fs::rename(&unfinished, &path)).map_err(&failed)?;
             Manifest::open(&path).map(Some)
@@ -54,7 +54,7 @@ impl SharedManifest {
         fetched
     }
 
-    /// As [`fetch`](Self::fetch), for a caller that will then [`publish`](Self::publish) one.
+    /// As [`fetch`](Self::fetch), for a caller that refuses, or writes one, if there is none.
     ///
     /// S3 denies a missing object to keys that may not list. So a denial counts as that if it repeats, and neither a
     /// listing nor a made-up name is answered otherwise. If the manifest is there after all, the write's condition keeps it.
@@ -71,37 +71,119 @@ impl SharedManifest {
     }
 
     fn is_listed(&self) -> Result<bool, CorpusError> {
-        Ok(self.endings()?.is_some_and(|endings| endings.iter().any(String::is_empty)))
+        Ok(self.endings(Patience::Waits)?.is_some_and(|endings| endings.contains_key("")))
     }
 
-    /// Writes `manifest` there, unless another has come first. Returns the one that is there afterwards.
-    pub fn publish(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
-        // Indexing may have taken hours, and not every store honours the write's condition.
-        if !self.exists().is_ok_and(|exists| exists) {
-            self.upload(manifest.path())?;
+    /// As [`Self::exists`], but a denial is an error to wait out, since keys may be renewed.
+    pub fn is_served(&self, patience: Patience) -> Result<bool, CorpusError> {
+        LoneObject::new(&self.0, patience)?.exists().map_err(|it| self.awaited(it))
+    }
+
+    fn awaited(&self, error: CorpusError) -> CorpusError {
+        match error.is_denied() {
+            true => CorpusError::Unavailable { name: self.0.to_string(), cause: error.to_string() },
+            false => error,
         }
-        self.fetch()?
-            .ok_or_else(|| self.unusable("is not there, though it was just written", "use another store"))
     }
 
     /// Writes the witness if these keys may. Keys that may neither list nor write depend on it. One that is there is
     /// never replaced, since keys that may read only their own objects would then pass for keys that see everything.
     pub fn leave_a_witness(&self) {
-        let draft = beside(&self.path_of_copy(), &format!(".{:016x}", unique_number()));
-        let written = create_parents(&draft).and_then(|()| create_anew(&draft, 0o600)?.write_all(b"{}"));
-        let outcome =
-            written.map_err(CorpusError::writing(&draft)).and_then(|()| self.beside(WITNESS).upload(&draft));
-        _ = fs::remove_file(&draft);
-        if let Err(error) = outcome {
+        if let Err(error) = self.beside(WITNESS).create(Content::Bytes(b"{}")) {
             tracing::debug!("cannot write beside the manifest: {error}");
         }
     }
 
+    /// The object whose name has this extension too. It need not be a manifest.
+    pub fn beside(&self, extension: &str) -> Self {
+        Self(self.0.with_extension(extension))
+    }
+
+    /// The first [`Self::MAX_BYTES_BESIDE`] bytes of the object whose name has this extension too. `None` only if it is
+    /// shown to be absent.
+    pub fn read_beside(&self, extension: &str, patience: Patience) -> Result<Option<Vec<u8>>, CorpusError> {
+        let Some(stamp) = self.look_beside(&[extension.into()], patience)?.remove(0) else { return Ok(None) };
+        let (file, mut bytes) = (self.beside(extension), Vec::new());
+        let (object, found) =
+            (LoneObject::new(&file.0, patience)?, File { path: file.0.path().into(), stamp });
+        let copied = object.copy(&found, &mut bytes, &self.path_of_copy(), Self::MAX_BYTES_BESIDE);
+        copied.map(|()| Some(bytes)).map_err(|error| if error.is_denied() { file.withheld() } else { error })
+    }
+
+    /// The version of each object whose name has one of these extensions too. `None` for one that is shown to be absent.
+    ///
+    /// S3 denies a missing object to keys that may not list all of a bucket. So a denied HEAD means that if a listing
+    /// lacks the object. With no listing, the denial must repeat while a made-up name is denied too and this manifest is
+    /// served, and these keys must be able to read a witness beside it.
+    pub fn look_beside(
+        &self,
+        extensions: &[String],
+        patience: Patience,
+    ) -> Result<Vec<Option<Stamp>>, CorpusError> {
+        let (manifest, mut versions) = (LoneObject::new(&self.0, patience)?, vec![None; extensions.len()]);
+        let mut denied = Vec::from_iter(0..extensions.len());
+        for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
+            thread::sleep(attempt * BETWEEN_DENIALS);
+            let mut names = Vec::from_iter(denied.iter().map(|&at| extensions[at].clone()));
+            names.extend(names.first().filter(|_| attempt > 0).map(|it| format!("{it}.none")));
+            let (mut answers, mut denial) = (manifest.find_beside(&names).into_iter(), None);
+            for (at, answer) in mem::take(&mut denied).into_iter().zip(&mut answers) {
+                match answer {
+                    Err(error) if error.is_denied() => {
+                        denial.get_or_insert_with(|| self.beside(&extensions[at]).awaited(error));
+                        denied.push(at);
+                    }
+                    answer => versions[at] = answer?.map(|it| it.stamp),
+                }
+            }
+            let Some(denial) = denial else { return Ok(versions) };
+            match answers.next() {
+                None if self.are_unlisted(denied.iter().map(|&at| &extensions[at]), patience)? => {
+                    return Ok(versions);
+                }
+                None => {}
+                Some(Err(made_up)) if made_up.is_denied() && self.is_served(patience)? => {}
+                Some(_) => return Err(denial),
+            }
+        }
+        if self.sees_beside(&manifest)? {
+            return Ok(versions);
+        }
+        let (file, witness) = (self.beside(&extensions[denied[0]]), self.beside(WITNESS).0);
+        let (verdict, keys) = match versions.iter().any(Option::is_some) {
+            true => ("though another is served", "these keys"),
+            false => (MAY_EXIST, "them"),
+        };
+        let cause = format!(
+            "it {DENIED} these keys, and so was {witness}, {verdict}; let {keys} read all whose names begin with the \
+             manifest's. If they already may, create an empty object at {witness}"
+        );
+        Err(CorpusError::Unavailable { name: file.0.to_string(), cause })
+    }
+
+    /// Whether listings show that these denied objects are absent. Fails if they show one.
+    fn are_unlisted<'a>(
+        &self,
+        extensions: impl Iterator<Item = &'a String>,
+        patience: Patience,
+    ) -> Result<bool, CorpusError> {
+        for extension in extensions {
+            // A listing of Azure leaves out the object whose whole name is asked for.
+            let (start, end) = extension.split_at(extension.floor_char_boundary(extension.len() - 1));
+            match self.beside(start).endings(patience)?.map(|it| it.contains_key(end)) {
+                Some(true) => return Err(self.beside(extension).withheld()),
+                Some(false) => {}
+                None => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
     /// Whether these keys are shown to see what lies beside the manifest. Writes the witness if nothing else shows it.
-    fn sees_beside(&self) -> Result<bool, CorpusError> {
-        let is_served = |extension| match self.beside(extension).exists() {
+    fn sees_beside(&self, manifest: &LoneObject) -> Result<bool, CorpusError> {
+        let is_served = |extension: &str| match manifest.find_beside(&[extension.into()]).remove(0) {
             Err(error) if error.is_denied() => Ok(false),
-            outcome => outcome,
+            answer => answer.map(|it| it.is_some()),
         };
         if is_served(WITNESS)? || is_served(FIRST_CHANGE)? {
             return Ok(true);
@@ -110,67 +192,28 @@ impl SharedManifest {
         is_served(WITNESS)
     }
 
-    /// The object whose name has this extension too. It need not be a manifest.
-    pub fn beside(&self, extension: &str) -> Self {
-        Self(self.0.with_extension(extension))
+    fn withheld(&self) -> CorpusError {
+        let cause = format!("{WITHHELD}: it {DENIED} 403; {GRANT_ALL}");
+        CorpusError::Unavailable { name: self.0.to_string(), cause }
     }
 
-    /// The file's first [`Self::MAX_BYTES_BESIDE`] bytes, whatever they are.
-    pub fn read(&self) -> Result<Option<Vec<u8>>, CorpusError> {
-        let mut bytes = Vec::new();
-        Ok(LoneObject::new(&self.0)?
-            .download(&mut bytes, &self.path_of_copy(), Self::MAX_BYTES_BESIDE)?
-            .then_some(bytes))
-    }
-
-    /// The bytes of the object whose name has this extension too. `None` if nobody has written it.
-    ///
-    /// S3 denies a missing object to keys that may not list. So a denial means that only if no listing shows the
-    /// object, a made-up name is denied too, the denial repeats while this manifest is served, and these keys can
-    /// read a witness beside it.
-    pub fn read_beside(&self, extension: &str) -> Result<Option<Vec<u8>>, CorpusError> {
-        let (file, made_up) = (self.beside(extension), self.beside(&format!("{extension}.none")));
-        for attempt in 0..DENIALS_OF_A_MISSING_OBJECT {
-            thread::sleep(attempt * BETWEEN_DENIALS);
-            let denial = match file.read() {
-                Err(error) if error.is_denied() => error,
-                outcome => return outcome,
-            };
-            let may_be_missing = self.exists().is_ok_and(|exists| exists)
-                && made_up.exists().is_err_and(|it| it.is_denied())
-                && !file.is_listed()?;
-            if !may_be_missing {
-                return Err(CorpusError::Unavailable { name: file.0.to_string(), cause: denial.to_string() });
-            }
-        }
-        if !self.sees_beside()? {
-            let witness = self.beside(WITNESS).0;
-            let cause = format!(
-                "it {DENIED} these keys, and so was {witness}, so it may exist; let them read all whose names begin \
-                 with the manifest's. If they already may, create an empty object at {witness}"
-            );
-            return Err(CorpusError::Unavailable { name: file.0.to_string(), cause });
-        }
-        Ok(None)
-    }
-
-    /// What follows this URL in each object's that begins with it. `None` if they may not be listed.
-    pub fn endings(&self) -> Result<Option<Vec<String>>, CorpusError> {
-        LoneObject::new(&self.0)?.endings()
+    /// The objects whose URLs begin with this one, by what follows it. `None` if they may not be listed.
+    pub fn endings(&self, patience: Patience) -> Result<Option<BTreeMap<String, Stamp>>, CorpusError> {
+        LoneObject::new(&self.0, patience)?.endings()
     }
 
     /// Does nothing if another has come first.
-    pub fn upload(&self, file: &Path) -> Result<(), CorpusError> {
-        LoneObject::new(&self.0)?.create(file)
+    pub fn create(&self, content: Content) -> Result<(), CorpusError> {
+        self.object()?.create(content)
     }
 
-    /// Whether the store keeps [`Self::upload`]'s condition. To find out, it writes these bytes here.
-    pub fn is_written_only_once(&self, bytes: &'static [u8]) -> Result<bool, CorpusError> {
-        LoneObject::new(&self.0)?.is_written_only_once(bytes)
+    /// Whether the store keeps [`Self::create`]'s condition. To find out, it writes these bytes here.
+    pub fn is_written_only_once(&self, bytes: &[u8]) -> Result<bool, CorpusError> {
+        self.object()?.is_written_only_once(bytes)
     }
 
-    pub fn replace(&self, bytes: &[u8]) -> Result<(), CorpusError> {
-        LoneObject::new(&self.0)?.replace(bytes)
+    pub fn replace(&self, content: Content) -> Result<(), CorpusError> {
+        self.object()?.replace(content)
     }
 
     /// Refuses a URL at which the manifest would become a sample.
@@ -189,6 +232,11 @@ impl SharedManifest {
         Ok(())
     }
 
+    /// The manifest that this one is named after, if its name has an extension.
+    pub fn without_extension(&self) -> Option<Self> {
+        self.0.without_extension().map(Self)
+    }
+
     pub fn path_of_copy(&self) -> PathBuf {
         beside(&default_manifest_path(&Location::Objects(self.0.clone()), &Selection::default()), ".fetched")
     }
@@ -203,7 +251,7 @@ impl SharedManifest {
             }
             _ => self.unusable(
                 "is damaged, or is not a manifest",
-                "put the job's manifest back, or give another URL",
+                "put the manifest back, or delete it and run `reshuffle index` with the same --manifest",
             ),
         }
     }
