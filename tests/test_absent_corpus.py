@@ -2,11 +2,14 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 
+from cluster import Site
 from launches import assert_refused_by_all, finish, train
 from recipes import command
+from web_store import serving
 
 PINNED = ("--job", "mine", "--manifest", "manifest")
 NO_CORPUS = ("env", "-uRESHUFFLE_CORPUS")
@@ -116,3 +119,22 @@ def test_a_job_resumes_once_a_source_that_it_has_dropped_is_deleted(site, tmp_pa
         assert "no check of its corpus" not in machines[0].log.read_text()
     write_rows(tmp_path / "web/web.jsonl", "corrected")
     assert_refused_by_all(launch("ab", command=["true"]), "web.jsonl")
+
+
+def test_a_job_resumes_while_its_corpus_fails_and_its_manifest_is_served(site: Site, tmp_path: Path) -> None:
+    samples = write_rows(tmp_path / "corpus/rows.jsonl", "old")
+    with serving(tmp_path) as server:
+        flags = [
+            "--job",
+            "mine",
+            "--corpus",
+            f"{server.url}/corpus/rows.jsonl",
+            "--manifest",
+            f"{server.url}/job",
+        ]
+        succeed("index", *flags[3:])
+        train(machines := site.launch("a", *flags), 0, samples)
+        finish(machines)
+        server.interfere = lambda request: request.path.startswith("/corpus") and (500, b"")
+        train(machines := site.launch("a", *flags), 1, samples)
+        assert "no check of its corpus" in machines[0].log.read_text()

@@ -357,6 +357,18 @@ def test_a_lookup_reads_little_of_a_manifest_and_then_has_an_index(tmp_path, fol
         cost_of_lookups(data, many)
 
 
+def test_without_a_manifest_a_loaders_process_notices_a_change_but_not_growth(folder: Path) -> None:
+    (folder / "a.jsonl").write_bytes(jsonl([1, 2]))
+    with reshuffle.open(folder) as data:
+        first = data["a.jsonl#0"]
+        (folder / "b.jsonl").write_bytes(jsonl([3]))
+        with pickle.loads(pickle.dumps(data)) as copy:
+            assert copy["a.jsonl#0"] == first
+        (folder / "a.jsonl").write_bytes(jsonl([2]))
+        with pytest.raises(reshuffle.Error, match=r"changed.*open it again"):
+            next(iter(DataLoader(data, sampler=["a.jsonl#0"], num_workers=1)))
+
+
 def test_it_takes_no_lock_and_changes_no_file_of_a_job(up, tmp_path, folder):
     write_format("parquet", folder)
     (tmp_path / "kept").mkdir()

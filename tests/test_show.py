@@ -128,6 +128,9 @@ def test_it_shows_only_a_job_that_has_run_once_any_has(up, tmp_path, corpus):
         assert ([json.loads(it)["key"] for it in done.stdout.splitlines()], done.stderr) == (keys, "")
     for flag, value in {"--job": "typo", "--seed": 1, "--order-seed": 1, "--scheme": "uncoded"}.items():
         assert_refused([*line, flag, value], flag)
+    unnoted = [*line, "--job", "could-not-write", "--transport", "relay"]
+    assert_refused(unnoted, "may not write there, give --trust-flags")
+    assert [json.loads(it)["key"] for it in output_of(*unnoted, "--trust-flags").splitlines()] == keys
     up(1, *flags, "--transport", "peers").epoch(0)
     await_notes(tmp_path, 2)
     for transport in ([], ["--transport", "peers"]):

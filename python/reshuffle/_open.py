@@ -90,7 +90,7 @@ class OpenCorpus(Mapping[str, bytes]):
 
     def __init__(self, words: Sequence[str], greeting: _Fields | None = None) -> None:
         self._words, self._is_closed = words, False
-        # What the first child said: the manifest's digest and its number of samples, or nothing.
+        # What the first child said: the manifest's digest and its number of samples, or `None` and the files' versions.
         self._greeting = greeting
         self._lock = threading.Lock()
         self._child: _Child | None = None
@@ -130,7 +130,7 @@ class OpenCorpus(Mapping[str, bytes]):
         return _Values(self)
 
     def __len__(self) -> int:
-        if not self._greeting:
+        if not self._greeting or self._greeting[0] is None:
             raise TypeError("only a manifest knows the number of samples; give one to reshuffle.open")
         return int.from_bytes(cast(bytes, self._greeting[1]), "little")
 
@@ -210,7 +210,10 @@ class OpenCorpus(Mapping[str, bytes]):
             # The number of samples may have fallen since, by a takedown.
             if self._greeting is not None and self._greeting[:1] != greeting[:1]:
                 raise Error("the manifest has been replaced since this corpus was opened; open it again")
-            self._greeting = greeting
+            if self._greeting is None or greeting[0] is not None:
+                self._greeting = greeting
+            elif _versions_in(self._greeting) - _versions_in(greeting):
+                raise Error("a file has changed or gone since this corpus was opened; open it again")
         if not request:
             return [b""]
         self._child.send(request)
@@ -220,6 +223,10 @@ class OpenCorpus(Mapping[str, bytes]):
         self._child = None
         if self._stop_child:
             self._stop_child()
+
+
+def _versions_in(greeting: _Fields) -> set[int]:
+    return set(memoryview(cast(bytes, greeting[1])).cast("Q"))
 
 
 class _Items(ItemsView[str, bytes]):

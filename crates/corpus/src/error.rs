@@ -69,7 +69,8 @@ pub enum CorpusError {
 
     /// The selections are given as flags.
     #[error(
-        "manifest {} was made with `{made_with}`, not `{wanted}`; give the same settings, or another --manifest",
+        "manifest {} was made with `{made_with}`, not `{wanted}`; give the same settings or, for a new job, run \
+         `reshuffle index` with these and the same --manifest",
         shown(path)
     )]
     OtherSelection { path: PathBuf, made_with: String, wanted: String },

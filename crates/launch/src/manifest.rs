@@ -13,8 +13,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{
-    Change, CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, claim_copies,
-    default_staging_root, is_a_bare_folder,
+    Change, CorpusError, IndexOptions, Location, Manifest, Patience, Selection, Sharing, Strays,
+    claim_copies, default_staging_root, is_a_bare_folder,
 };
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{JobSpec, SchemeKind, grid::SampleSet};
@@ -405,9 +405,9 @@ impl Launch {
         let strays = if has_moved { Strays::Refuse } else { Strays::Ignore };
         // A path that the job has had is no typo. No link can be followed to a folder that is missing.
         let is_the_jobs_path = origins.iter().any(|it| it.corpus == here.corpus || it.typed == here.typed);
-        let check = |corpus: &CorpusSpec, manifest: &Manifest| {
-            let check = || pinning::hold_to(corpus, manifest, strays);
-            if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() }
+        let check = |corpus: &CorpusSpec, manifest: &Manifest| match must_be_there {
+            true => indexing::outlasting_outages(|| false, || pinning::hold_to(corpus, manifest, strays)),
+            false => pinning::hold_to_with(Patience::Reports, corpus, manifest, strays),
         };
         let cause_of_absence = |error: &CorpusError, source: &CorpusSpec, part: &Manifest| match error {
             CorpusError::NoCorpus { corpus } if is_the_jobs_path => Some(format!("{corpus} does not exist")),

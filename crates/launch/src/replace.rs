@@ -3,7 +3,7 @@
 use std::{env, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Strays, is_a_bare_folder};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Strays, is_a_bare_folder};
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_program::{corpus::CorpusSpec, kept_changes, pinning, takedowns::Takedowns};
 use reshuffle_shell::{addresses, security::Security};
@@ -219,7 +219,7 @@ fn check_sources_in_reach(
 ) -> Result<(), CorpusError> {
     corpus.by_source(manifest).iter().try_for_each(|(source, part)| {
         let is_unmounted = || is_pinned && is_a_bare_folder(&source.location, &source.selection, part);
-        match pinning::hold_to(source, part, strays) {
+        match pinning::hold_to_with(Patience::Reports, source, part, strays) {
             Err(error @ CorpusError::Changed { .. }) if !is_unmounted() => Err(error),
             _ => Ok(()),
         }

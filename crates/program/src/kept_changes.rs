@@ -29,12 +29,12 @@ use crate::{
 /// Time for keys that are being rotated. A launch that waits holds its machines.
 const AWAIT_KEYS_FOR: Duration = Duration::from_secs(40);
 
-const TO_PART_TWINS: &str =
-    "give each of the two jobs its own copy of the manifest, on machines that have run it";
+const TO_PART_TWINS: &str = "give each of the two jobs its own copy of the manifest and its takedowns, with --moved-from, on machines \
+    that have run it";
 
 pub const MAY_BE_THE_UNNAMED_JOB: &str = "an unnamed job with this --manifest and these settings has added or dropped \
     samples, and no machine has its record; to go on with it, launch once without --job, and then name it. \
-    For a job without those changes, give a copy of the manifest, or under `run` --new-job";
+    For a job without those changes, give other settings such as --seed, or under `run` --new-job";
 
 /// For a line whose `--manifest` is no longer its job's. Any other copy would leave the change files behind.
 pub const TO_FIND_THE_MANIFEST: &str = "give as --manifest the job's own, where its change files are (`reshuffle index` \
@@ -304,7 +304,8 @@ pub fn as_seen_from(paths: &CorpusPaths, own: &JobSpec, kept: Option<JobSpec>) -
     ensure!(
         copy_mark_of(paths).is_some() || seen.clone().adding_no_earlier_than(own) == *all,
         "this folder is a copy, and has released epochs without an addition that its original has in them, so it cannot \
-         share that job's change files; give it a copy of the manifest, or put an empty file `{COPY_MARK}` back in it"
+         share that job's change files; give it a copy of the manifest and its takedowns, with --moved-from, or put an \
+         empty file `{COPY_MARK}` back in it"
     );
     Ok(Some(seen))
 }

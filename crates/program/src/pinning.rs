@@ -11,7 +11,9 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
-use reshuffle_corpus::{CorpusError, Location, Manifest, SharedManifest, Strays, set_aside_extension};
+use reshuffle_corpus::{
+    CorpusError, Location, Manifest, Patience, SharedManifest, Strays, set_aside_extension,
+};
 use reshuffle_vetting::vetter;
 use reshuffle_wire::status::CorpusPaths;
 
@@ -136,16 +138,34 @@ impl fmt::Display for ManifestPlace {
 
 /// Holds the corpus to a job's manifest, and says how many files are new. See [`reshuffle_corpus::check_files`].
 pub fn hold_to(corpus: &CorpusSpec, manifest: &Manifest, strays: Strays) -> Result<(), CorpusError> {
+    hold_to_with(Patience::Waits, corpus, manifest, strays)
+}
+
+/// As [`hold_to`]. A check that the job can do without should not wait for a store that is down.
+pub fn hold_to_with(
+    patience: Patience,
+    corpus: &CorpusSpec,
+    manifest: &Manifest,
+    strays: Strays,
+) -> Result<(), CorpusError> {
     // A stored job's manifest may be a view, and a line without `--view` asks for the whole corpus.
     if let (Some(name), None) = (manifest.view_name(), &corpus.view) {
         return Err(CorpusError::OtherSelection {
-            path: manifest.path().into(),
+            path: manifest.name(),
             made_with: format!("{} --manifest ... --view {name}", manifest.selection()),
             wanted: corpus.selection.to_string(),
         });
     }
     let new = with_progress(|progress| {
-        reshuffle_corpus::check_files(&corpus.location, &corpus.selection, vetter, manifest, strays, progress)
+        reshuffle_corpus::check_files(
+            &corpus.location,
+            &corpus.selection,
+            vetter,
+            manifest,
+            strays,
+            patience,
+            progress,
+        )
     })?;
     manifest.warn_of_what_it_leaves_out();
     let what = match &new[..] {

@@ -257,7 +257,7 @@ impl Takedowns {
         ensure!(has_readers || count == 0, reshuffle_master::needs_readers(count, &place.to_string()));
         ensure!(
             count as u64 != manifest.sizes().samples(),
-            "all of the job's samples are taken down from {place}; give another --manifest or --view"
+            "all of the job's samples are taken down from {place}; give another corpus or --view"
         );
         Ok(drops)
     }

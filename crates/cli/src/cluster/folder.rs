@@ -137,13 +137,8 @@ impl RunFolder {
         }
         ensure!(
             recorded.is_none_or(|digest| digest == manifest.digest()),
-            "{} belongs to a job with another manifest than {place}; {}, or give another --dir",
-            self.path.display(),
-            if self.records().any(|it| it.spec.grid.is_some()) {
-                TO_FIND_THE_MANIFEST
-            } else {
-                "drop --manifest"
-            }
+            "{} belongs to a job with another manifest than {place}; {TO_FIND_THE_MANIFEST}, or give another --dir",
+            self.path.display()
         );
         if is_pinned {
             Takedowns::admit(place, &manifest, has_readers)?;

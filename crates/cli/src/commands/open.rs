@@ -5,7 +5,7 @@
 //!
 //! | request | reply |
 //! |---|---|
-//! | none, at the start | the manifest's digest and its number of samples, or nothing without a manifest |
+//! | none, at the start | the manifest's digest and its number of samples. Without a manifest, an absent field, and one with 8 bytes for each file's name and version |
 //! | `keys`, a cursor (empty at first) | the next cursor (absent at the end), and some keys in one field, with zero bytes between them |
 //! | `has`, keys | for each key, an empty field or an absent one |
 //! | `get`, keys | for each key, its sample or an absent field |
@@ -55,7 +55,9 @@ pub fn run(args: Args) -> Result<()> {
 fn open(args: &Args) -> Result<(Inspector, Fields)> {
     let corpus = args.selection.of(&args.selection.location(args.corpus.as_ref())?);
     let Some(place) = &args.manifest else {
-        return Ok((Inspector::without_manifest(&corpus.location, &corpus.index_options())?, Vec::new()));
+        let inspector = Inspector::without_manifest(&corpus.location, &corpus.index_options())?;
+        let versions = inspector.versions().into_iter().flat_map(u64::to_le_bytes).collect();
+        return Ok((inspector, vec![None, Some(versions)]));
     };
     let manifest = place.inspect(&corpus)?;
     let takedowns = Takedowns::read(place)?;

@@ -30,6 +30,9 @@ use super::slice::{reading_order, with_changes};
 const READERS_AT_ONCE: usize = 64;
 const SAMPLES_AT_ONCE: u32 = 4 << 20;
 
+const IF_UNNOTED: &str =
+    "If the job has yet to start, or its machines may not write there, give --trust-flags";
+
 #[derive(clap::Args)]
 #[command(mut_arg("transport", |flag| flag.default_value("peers")))]
 pub struct Args {
@@ -44,6 +47,11 @@ pub struct Args {
     #[arg(long, value_name = "T", allow_negative_numbers = true)]
     #[arg(required_unless_present = "mix", conflicts_with = "mix")]
     epoch: Option<Epoch>,
+    /// Show the job though nothing beside --manifest says that it has run: it has yet to start, or could not write there
+    // Off, since a forgotten flag would then show another job's steps. Give it when the refusal names it. See
+    // journal/bugs/operator/show-denied-a-job-with-read-only-keys.md.
+    #[arg(long, requires = "manifest")]
+    trust_flags: bool,
     #[command(flatten)]
     job_name: JobNameFlag,
     #[command(flatten)]
@@ -192,19 +200,22 @@ fn settings(args: &Args, manifest: &Manifest) -> Result<JobSpec> {
     if let Some(spec) = begun.pop() {
         return Ok(spec);
     }
+    if args.trust_flags {
+        return Ok(with_changes(&typed, files.look_up(name, &typed)?));
+    }
     if let Some(grid) = in_another_order {
         bail!(
-            "this job has not run on {place} with this --order-seed and --epoch-offset; give those of its launch. Its \
-             change files have --order-seed {} --epoch-offset {}",
+            "this job is not noted beside {place} with this --order-seed and --epoch-offset; give those of its launch. \
+             Its change files have --order-seed {} --epoch-offset {}. {IF_UNNOTED}",
             grid.order_seed,
             grid.epoch_offset
         );
     }
-    let none = format!("no job with this --job and these flags has run on {place}");
+    let none = format!("no job with this --job and these flags is noted beside {place}");
     ensure!(
         !Reached::is_any_beside(place)? && KeptChanges::read(place, name)?.all().is_empty(),
-        "{none}, but another has; give the launch's --job, --seed, --order-seed, --epoch-offset, --readers, --rounds, \
-         --repeat, --epoch-samples, --mix, --spare, --scheme and --view. For a job that has yet to start, give a copy of the manifest"
+        "{none}, but another is; give the launch's --job, --seed, --order-seed, --epoch-offset, --readers, --rounds, \
+         --repeat, --epoch-samples, --mix, --spare, --scheme and --view. {IF_UNNOTED}"
     );
     logging::warning(&format!("{none}; showing a new one with --scheme {}", typed.scheme));
     Ok(typed)

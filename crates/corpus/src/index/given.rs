@@ -42,9 +42,17 @@ pub fn check_files(
     vetter: NewVetter,
     manifest: &Manifest,
     strays: Strays,
+    patience: Patience,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
-    check(location, selection, vetter, manifest, strays, default_manifest_path, progress)
+    check(
+        location,
+        selection,
+        vetter,
+        manifest,
+        Rules { strays, patience, notes: default_manifest_path },
+        progress,
+    )
 }
 
 /// As [`check_files`] with [`Strays::Refuse`], but keeps notes of its own, so that it holds no lock that a job needs.
@@ -57,7 +65,15 @@ pub fn check_files_privately(
 ) -> Result<(), CorpusError> {
     let notes: NotesBeside =
         |location, selection| crate::private_manifest_path(&default_manifest_path(location, selection));
-    check(location, selection, vetter, manifest, Strays::Refuse, notes, progress).map(drop)
+    let rules = Rules { strays: Strays::Refuse, patience: Patience::Waits, notes };
+    check(location, selection, vetter, manifest, rules, progress).map(drop)
+}
+
+#[derive(Clone, Copy)]
+struct Rules {
+    strays: Strays,
+    patience: Patience,
+    notes: NotesBeside,
 }
 
 /// Gives the path beside which the files that have passed are noted.
@@ -68,14 +84,13 @@ fn check(
     selection: &Selection,
     vetter: NewVetter,
     manifest: &Manifest,
-    strays: Strays,
-    notes: NotesBeside,
+    rules: Rules,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
     let options = IndexOptions { selection: selection.clone(), ..IndexOptions::vetted_by(vetter) };
     options.check(location)?;
     let (view, manifest) = (manifest.view_name(), manifest.whole());
-    match compare(location, &options, manifest, strays, notes, progress) {
+    match compare(location, &options, manifest, rules, progress) {
         // A source whose samples were all dropped may be deleted, or its keys withdrawn.
         Err(CorpusError::NoCorpus { .. } | CorpusError::Unusable { .. }) if manifest.is_all_dropped() => {
             Ok(Vec::new())
@@ -88,12 +103,11 @@ fn compare(
     location: &Location,
     options: &IndexOptions,
     manifest: &Manifest,
-    strays: Strays,
-    notes: NotesBeside,
+    rules: Rules,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
-    let selection = &options.selection;
-    let (storage, meter) = (source::connect(location, Patience::Waits)?, ProgressMeter::new(progress));
+    let (selection, Rules { strays, patience, notes }) = (&options.selection, rules);
+    let (storage, meter) = (source::connect(location, patience)?, ProgressMeter::new(progress));
     let (source, indexed) = match (&storage, manifest.origin()) {
         (Storage::Files(source), Origin::Files(indexed)) => (&**source, indexed),
         (Storage::Synthetic(ours), Origin::Synthetic(theirs)) if *ours == theirs => return Ok(Vec::new()),
@@ -101,15 +115,7 @@ fn compare(
             let mut new = Vec::new();
             for (source, part) in with_manifests(sources, manifest)? {
                 let selection = sources.selection_for(source, selection);
-                new.extend(check(
-                    &source.location,
-                    &selection,
-                    options.vetter,
-                    part,
-                    strays,
-                    notes,
-                    progress,
-                )?);
+                new.extend(check(&source.location, &selection, options.vetter, part, rules, progress)?);
             }
             return Ok(new);
         }

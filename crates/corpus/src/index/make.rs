@@ -205,6 +205,7 @@ pub fn open_or_make(
                 options.vetter,
                 &manifest,
                 Strays::Refuse,
+                Patience::Waits,
                 progress,
             )
             .map(|_| manifest);

@@ -54,5 +54,5 @@ pub fn private_copy(shared: &SharedManifest) -> Result<Manifest, CorpusError> {
     let path = path_of(&format!("{url_hash}-{:032x}.manifest", found.fingerprint()));
     let is_usable = || !found.stamp.version.is_empty() && Manifest::open(&path).is_ok();
     make(&path, is_usable, |file| object.copy(&found, file, &path, u64::MAX))?;
-    Manifest::open(&path).map_err(|error| shared.unreadable(&error))
+    Ok(Manifest::open(&path).map_err(|error| shared.unreadable(&error))?.fetched_from(&shared.0))
 }

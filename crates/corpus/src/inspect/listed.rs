@@ -118,6 +118,10 @@ fn since_opening(error: CorpusError) -> CorpusError {
 }
 
 impl Samples for Listed {
+    fn versions(&self) -> Vec<u64> {
+        self.outline.files.iter().map(|file| file.fingerprint() as u64).collect()
+    }
+
     fn keys(&mut self, from: Cursor) -> Result<Page, CorpusError> {
         let files = self.outline.files.get(from.file as usize..).unwrap_or_default();
         let Some(file) = files.first() else { return Ok((Vec::new(), None)) };

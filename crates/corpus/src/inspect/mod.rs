@@ -53,6 +53,11 @@ trait Samples {
 
     fn read(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, CorpusError>;
 
+    /// A hash of the name and version of each file, if no manifest verifies the samples.
+    fn versions(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
     /// Fails if a file that was looked into since the last call has changed. Verified samples need no such check.
     fn confirm(&mut self) -> Result<(), CorpusError> {
         Ok(())
@@ -97,6 +102,11 @@ impl Inspector {
             _ => vec![(Vec::new(), open(location, options.selection.clone())?)],
         };
         Ok(Self { sources, view: None })
+    }
+
+    /// Without a manifest, a hash of the name and version that each file had when the corpus was listed.
+    pub fn versions(&self) -> Vec<u64> {
+        self.sources.iter().flat_map(|(_, samples)| samples.versions()).collect()
     }
 
     /// The keys from this place on. A page may be empty though more follow.

@@ -42,6 +42,8 @@ pub struct Manifest(pub(super) Arc<Opened>);
 
 pub(super) struct Opened {
     path: PathBuf,
+    /// Where it was fetched from.
+    url: OnceLock<String>,
     file: Arc<fs::File>,
     /// Where it lies in the file. A source of a mixture, or the parent of a view, is only a part of that.
     bytes: Range<u64>,
@@ -150,6 +152,7 @@ impl Manifest {
             view: None,
             version,
             summary,
+            url: OnceLock::new(),
             allowance: OnceLock::new(),
             taken_down: OnceLock::new(),
             source_name: OnceLock::new(),
@@ -168,6 +171,7 @@ impl Manifest {
             view,
             version: VERSION,
             summary,
+            url: OnceLock::new(),
             allowance,
             taken_down,
             source_name: OnceLock::new(),
@@ -207,6 +211,17 @@ impl Manifest {
         }
     }
 
+    /// What the user knows it as: its path, or the URL of which it is a copy.
+    pub fn name(&self) -> PathBuf {
+        self.0.url.get().map_or_else(|| self.0.path.clone(), PathBuf::from)
+    }
+
+    pub(crate) fn fetched_from(self, url: &crate::ObjectUrl) -> Self {
+        let parts = self.whole().parts().iter().map(|part| &part.manifest);
+        parts.chain([&self, self.whole()]).for_each(|it| _ = it.0.url.set(url.to_string()));
+        self
+    }
+
     pub fn path(&self) -> &Path {
         &self.0.path
     }
@@ -240,7 +255,7 @@ impl Manifest {
             return Ok(());
         }
         let (made_with, wanted) = (made_with.to_string(), wanted.to_string());
-        Err(CorpusError::OtherSelection { path: self.path().into(), made_with, wanted })
+        Err(CorpusError::OtherSelection { path: self.name(), made_with, wanted })
     }
 
     /// Such a manifest serves its job, but indexing may now refuse its corpus or find other samples there.
@@ -431,7 +446,7 @@ impl Manifest {
     }
 
     pub(crate) fn of_another_corpus(&self) -> CorpusError {
-        CorpusError::OtherCorpus { path: self.path().into(), made_with: self.made_with() }
+        CorpusError::OtherCorpus { path: self.name(), made_with: self.made_with() }
     }
 }
 

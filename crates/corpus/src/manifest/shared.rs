@@ -47,7 +47,7 @@ impl SharedManifest {
             object.copy(&found, &file, &unfinished, u64::MAX)?;
             Manifest::open(&unfinished).map_err(|error| self.unreadable(&error))?;
             file.sync_all().and_then(|()| fs::rename(&unfinished, &path)).map_err(&failed)?;
-            Manifest::open(&path).map(Some)
+            Ok(Some(Manifest::open(&path)?.fetched_from(&self.0)))
         };
         let fetched = fetch();
         _ = fs::remove_file(&unfinished);

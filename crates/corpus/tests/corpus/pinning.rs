@@ -3,8 +3,8 @@
 use std::{thread, time::Duration};
 
 use reshuffle_corpus::{
-    Content, IndexOptions, Location, Manifest, NamedSource, Selection, SharedManifest, Sources, Strays,
-    check_files, index, index_the_oldest,
+    Content, IndexOptions, Location, Manifest, NamedSource, Patience, Selection, SharedManifest, Sources,
+    Strays, check_files, index, index_the_oldest,
 };
 use reshuffle_vetting::vetter;
 
@@ -24,7 +24,9 @@ fn a_lost_manifest_is_made_again_from_the_oldest_objects() {
         let made =
             index_the_oldest(&corpus.location, &path, &all, vetter, 2, &|_| true, &|_| ()).unwrap().unwrap();
         assert_eq!(made.digest(), jobs);
-        let new = check_files(&corpus.location, &all, vetter, &made, Strays::Ignore, &|_| ()).unwrap();
+        let new =
+            check_files(&corpus.location, &all, vetter, &made, Strays::Ignore, Patience::Waits, &|_| ())
+                .unwrap();
         assert_eq!(new, [corpus.name("a"), corpus.name("c")]);
     });
 }
