@@ -6,6 +6,7 @@ from itertools import islice
 
 import numpy as np
 import pytest
+import torch
 from torch.utils.data import DataLoader
 
 import reshuffle
@@ -41,6 +42,7 @@ PIPELINES = {
     "lists": [lambda pairs: in_twos(ODD(pairs), list)],
     "merger and bucket": [in_twos, reshuffle.bucket(budget=400, buffer=5)],
     "hidden pack": [lambda pairs: PACK(ODD(pairs))],
+    "hidden merger and bucket": [lambda pairs: reshuffle.bucket(budget=400, buffer=5)(in_twos(pairs))],
     "prefetchers": [reshuffle.one_for_one(ahead(3)), PACK, ahead(2)],
 }
 
@@ -91,3 +93,18 @@ def test_a_loaders_marks_when_a_sample_is_dropped_while_its_read_waits(up, tmp_p
     pairs += batches
     assert [mark.keys for _, mark in pairs] == [batch for batch, _ in pairs]
     assert gone not in flat(batch for batch, _ in pairs)
+
+
+@pytest.mark.parametrize("kind", [np.array, torch.tensor, list, lambda it: {"x": np.array(it)}])
+def test_a_stage_may_merge_into_its_last_item_in_place(up, kind):
+    def mix_up(pairs):
+        for (first, _), (second, mark) in zip(pairs, pairs, strict=False):
+            values(second)[1] = values(first)[0]
+            yield second, mark
+
+    def values(item):
+        return item["x"] if isinstance(item, dict) else item
+
+    stream = open_stream(up(1).socket("w0"), mix_up, transform=lambda key, _: kind([int(key[:-4]), -1]))
+    for item, mark in islice(stream.marked(), 20):
+        assert mark.keys == [f"{int(it)}.doc" for it in values(item)][::-1]

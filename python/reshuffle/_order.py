@@ -5,12 +5,15 @@ A mark says that everything read before it is done with. See journal/stages-that
 
 import sys
 import threading
+import weakref
+import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum
 from functools import lru_cache
-from itertools import chain, repeat
+from itertools import chain, repeat, takewhile
 from numbers import Number
 from operator import length_hint
 from types import NoneType
@@ -27,6 +30,11 @@ _DEPTH = 2
 _FOLLOWED = 16
 # An item, its mark's progress, and its samples' keys, or None if one object stands for several samples.
 _Entry = tuple[Any, Any, Iterable[str] | None]
+# The progress, keys, `id`, length and perhaps the `_contents` of an item that has gone into a stage.
+_Read = tuple[Any, Iterable[str], int, int, object]
+
+# No `WeakSet`, which cannot be copied while another thread adds to it.
+_checks: "set[weakref.ref[OrderCheck]]" = set()
 
 
 @dataclass(frozen=True)
@@ -63,11 +71,11 @@ class OrderCheck:
         self._inside: dict[int, _Entry] = {}
         # The last item that went in, its mark and its length, until those are entered above and below. Most
         # stages answer each item at once, and then they never are.
-        self._newest: tuple[Any, Any, int] | None = None
+        self._newest: tuple[Any, Any, int, object] | None = None
         self._lock = threading.Lock()
         self._problem: str | None = None
-        # The progress, keys, `id` and length of each item that has gone in since the last mark that came out.
-        self._uncovered: deque[tuple[Any, Iterable[str], int, int]] = deque()
+        # Each item that has gone in since the last mark that came out.
+        self._uncovered: deque[_Read] = deque()
         self._sweep_at = 0
         # The iterator and the progress of the last mark that came out.
         self._issuer: int | None = None
@@ -78,6 +86,9 @@ class OrderCheck:
         # The progress of the last item that came out unchanged, and not in a container.
         self._last_alone: Any = None
         self._is_given_batches = False
+        # The iterator of the items that go in.
+        self._issuer_in: int | None = None
+        _checks.add(weakref.ref(self, _checks.discard))
 
     def around(self, stage: Callable[[Any], Iterable[Any]], pairs: Iterator[Any]) -> Iterator[Any]:
         return map(self._next_of, repeat(iter(stage(map(self._going_in, pairs)))))
@@ -88,17 +99,19 @@ class OrderCheck:
             with self._lock:
                 if self._newest:
                     self._enter_newest()
-                self._newest = pair[0], pair[1], length_hint(pair[0])
+                # Only an item that follows an unanswered one can have another merged into it.
+                contents = _contents(pair[0]) if self._uncovered and not self._is_one_for_one else None
+                self._newest = pair[0], pair[1], length_hint(pair[0]), contents
         return pair
 
     def _enter_newest(self) -> None:
         assert self._newest, "the caller has looked"
         if len(self._inside) > self._sweep_at:
             self._forget_released_items()
-        (item, mark, length), self._newest = self._newest, None
-        self._is_given_batches = mark._lists_what_is_held
+        (item, mark, length, contents), self._newest = self._newest, None
+        self._is_given_batches, self._issuer_in = mark._lists_what_is_held, mark._issuer
         self._last_in, keys = mark._progress(), mark._lazy_keys
-        self._uncovered.append((self._last_in, keys, id(item), length))
+        self._uncovered.append((self._last_in, keys, id(item), length, contents))
         if not _may_be_shared(item):
             self._inside[id(item)] = item, self._last_in, None if id(item) in self._inside else keys
 
@@ -143,11 +156,16 @@ class OrderCheck:
             self._maybe_used = self._last_in
             if not self._uncovered:  # which lets the next item take the short way
                 self._inside.clear()
-        # A filter also reads several items for one, but it passes on the last as it is.
-        is_as_read = len(read) < 2 or (
-            read[-1][2:] == (id(item), length_hint(item)) and (is_own or _may_be_shared(item))
-        )
-        return pair if is_as_read else (item, mark._with_keys(_Joined([it[1] for it in read])))
+        return item, _with_keys_of(read, item, mark, is_own=is_own)
+
+    def _name_merged(self, item: Any, mark: Any, after: int) -> None:
+        with self._lock:
+            if self._newest:
+                self._enter_newest()
+            if self._issuer_in == mark._issuer and not self._is_given_batches:
+                later = takewhile(lambda it: it[0][0] > after, reversed(self._uncovered))
+                read = [it for it in later if it[0][0] <= mark._drawn][::-1]
+                _with_keys_of(read, item, mark, is_own=id(item) in self._inside)
 
     def _take_out(self, item: Any) -> list[_Entry]:
         """The entries of all that the item is made of. There are none if any part of it is unknown."""
@@ -205,6 +223,38 @@ class OrderCheck:
             "a resume would lose them. A stage may change, drop or merge items, but not split or reorder "
             f"them. {self._advice}"
         )
+
+
+def name_merged(item: Any, mark: Any, after: int) -> None:
+    """For a `pack` or `bucket` within a program's stage, which may have merged the draws after this one."""
+    for check in filter(None, (it() for it in _checks.copy())):
+        check._name_merged(item, mark, after)
+
+
+def _with_keys_of(read: list[_Read], item: Any, mark: Any, *, is_own: bool) -> Any:
+    """A filter also reads several items for one, but it passes on the last as it is."""
+    if len(read) < 2:
+        return mark
+    *_, name, length, contents = read[-1]
+    is_last = (name, length) == (id(item), length_hint(item)) and (is_own or _may_be_shared(item))
+    if is_last and (contents is None or contents == _contents(item)):
+        return mark
+    return mark._with_keys(_Joined([it[1] for it in read]))
+
+
+def _contents(item: Any, depth: int = _DEPTH) -> object:
+    """Differs once the item has been changed in place."""
+    with suppress(AttributeError, RuntimeError):
+        return item._version  # a tensor counts its changes
+    if isinstance(item, _CONTAINER_TYPES):
+        parts = list(item.values() if isinstance(item, dict) else item)
+        if not (depth and parts) or _may_be_shared(parts[0]):
+            return hash(tuple(map(id, parts)))
+        return [(id(it), _contents(it, depth - 1)) for it in parts]
+    with suppress(TypeError, ValueError, BufferError):
+        view = memoryview(item)
+        return view.readonly or zlib.crc32(view if view.c_contiguous else view.tobytes())
+    return False
 
 
 def _may_be_shared(item: Any) -> bool:

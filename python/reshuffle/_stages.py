@@ -19,6 +19,7 @@ from reshuffle._buffer import Buffer, ByKey, ByLength, Index
 from reshuffle._cuts import Cut, not_rejected, place_of, span_of_last, spans_in
 from reshuffle._iterators import Guarded
 from reshuffle._marks import Mark, checked_pair, order_check
+from reshuffle._order import name_merged
 from reshuffle._stream_mark import TO_REORDER, StreamMark
 from reshuffle.errors import Error, PositionUnknown
 
@@ -201,6 +202,8 @@ def _with_draws(pairs: Iterable[tuple[Any, StreamMark]]) -> Iterator[_Drawn]:
             raise Error("a stream takes one pack(), bucket() or group(), not several")
         if mark._drawn <= drawn:
             raise Error(f"a stage has repeated a mark, or yielded marks out of order. {TO_REORDER}")
+        if mark._drawn > drawn + 1:
+            name_merged(item, mark, drawn)
         yield item, mark, range(drawn, mark._drawn)
         drawn = mark._drawn
 

@@ -1,0 +1,12 @@
+# Keys missed merged samples
+
+**Found by** a review of the guides' limits.
+
+**How it showed.** `mark.keys` had only the last sample of each item, if a stage merged in place at the same length, or called `pack` or `bucket` itself.
+
+**Cause.** A filter was told from a merger by its last item's identity and length. And a `pack` within a stage never met the check that joins keys.
+
+**Fix.** An item that follows an unanswered one is also compared by its contents: a tensor's count of changes, or a checksum. A `pack` or `bucket` asks the check around it whenever draws are missing. To raise there was simpler, but would refuse a filter that is exact today.
+That costs two checksums for each item after one that a filter has dropped, and one for each behind a prefetcher that is no `one_for_one`.
+
+**Tests.** `test_a_stage_may_merge_into_its_last_item_in_place`, `test_a_streams_marks`.
