@@ -5,6 +5,7 @@ import json
 import logging
 import signal
 from collections import Counter
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -504,3 +505,26 @@ def test_an_exception_of_a_signal_handler_is_no_bad_sample_unless_it_is_a_timers
         (dataset := interrupted_by(signal.SIGUSR1))[0]
     assert dataset.failed_keys == []
     assert (dataset := interrupted_by(signal.SIGVTALRM))[0] == dataset.part.keys[1]
+
+
+def resume_with_one_sample_each(state, good, bad, options, rank, socket):
+    dataset = Dataset(socket, tail="pad", transform=partial(key_unless, {bad}), on_error="skip", elastic=True)
+    (loader := EpochLoader(DataLoader(dataset, 11, **options))).load_state_dict(state)
+    loader.set_epoch(0)
+    if not options and rank == 0:
+        with suppress(reshuffle.TooManyErrors):  # it cannot borrow alone
+            loader.peek()
+    dist.barrier()
+    assert list(loader) == [[good]]
+
+
+@pytest.mark.parametrize("options", [{}, {"num_workers": 1, "multiprocessing_context": "fork"}], ids=str)
+def test_a_machine_that_a_resume_leaves_only_a_bad_sample_borrows_anothers(up, tmp_path, options):
+    job = up(2)
+    job.command("members", "remove", "w1")
+    (loader := EpochLoader(DataLoader(open_dataset(job, []), 11))).set_epoch(0)
+    *_, (good, bad) = loader
+    loader.commit(9, ahead=True)
+    job.command("members", "add", "w1")
+    resume = partial(resume_with_one_sample_each, loader.state_dict(), good, bad, options)
+    run_group(tmp_path, resume, [job.socket("w0"), job.socket("w1")])

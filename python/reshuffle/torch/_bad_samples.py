@@ -114,7 +114,7 @@ class BadSamples:
             )
 
     def mended(
-        self, rank: int, epoch: int | None, batch: Sequence[Seat | None], others: Iterator[Seat]
+        self, rank: int, epoch: int, batch: Sequence[Seat | None], others: Iterator[Seat]
     ) -> list[Seat | None]:
         """Records a batch's failures, and takes them out. An all-bad batch gets one of the `others`."""
         failures = [it[1] for it in batch if it and type(it[1]) is Failed]
@@ -126,7 +126,11 @@ class BadSamples:
             return self.without_failures(batch, None)
         if spare := self._first_good(rank, epoch, others):
             return self.without_failures(batch, spare)
-        raise too_many("every sample has failed, so there is nothing to make a batch of", failures[0])
+        raise too_many(
+            "every sample has failed, so there is nothing to make a batch of. If a resume has left only "
+            f"these of epoch {epoch}, resume from another checkpoint, or go on with set_epoch({epoch + 1})",
+            failures[0],
+        )
 
     def replaced(
         self, rank: int, epoch: int, batch: Sequence[Seat | None], others: Callable[[int], Iterator[Seat]]
@@ -139,7 +143,7 @@ class BadSamples:
                 seats[at] = self._first_good(rank, epoch, others(at)) or seat
         return seats
 
-    def _first_good(self, rank: int, epoch: int | None, others: Iterator[Seat]) -> Seat | None:
+    def _first_good(self, rank: int, epoch: int, others: Iterator[Seat]) -> Seat | None:
         for other in others:
             if is_good(other):
                 return other

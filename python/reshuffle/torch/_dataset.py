@@ -104,6 +104,8 @@ class Dataset(WorkerDataset[T]):
     _times_named = 0
     _threads = 0
     _read_ahead: ReadAhead | None = None
+    # Other machines' samples, which may stand in for bad ones. None until the ranks have exchanged them.
+    _spares: Sequence[tuple[str, bytes]] | None = ()
 
     def __init__(
         self,
@@ -544,6 +546,8 @@ class Dataset(WorkerDataset[T]):
             self._has_rounds = self._job_in_time().rounds > 1
         self._resume(part, state or (saved if checkpoint else None), is_same_slice=bool(state))
         self._loaded_state, self._loader_resumes, self._resumed_from = None, None, saved
+        self._spares = None if self._elastic and ranks.by_worker and self._bad.are_allowed else ()
+        self._exchange_spares()
         own = self._view().positions
         if dropped := len(own.dropped()):
             log.info("epoch %d: this rank drops %d of its samples", epoch, dropped)
@@ -557,6 +561,11 @@ class Dataset(WorkerDataset[T]):
         if self._to_compare and not self._is_peeking:
             point, self._to_compare = self._to_compare, None
             check_ranks_agree(point, self._group)
+
+    def _exchange_spares(self) -> None:
+        """Likewise."""
+        if self._spares is None and not self._is_peeking:
+            self._spares = _mending.spare_samples(self.part, self._ranks, self._group)
 
     def _starts_early(self, epoch: int, *, is_resumed: bool) -> bool:
         if self._early_start is not None:
@@ -743,7 +752,7 @@ class Dataset(WorkerDataset[T]):
         rank, of_same_reader = self._ranks.local_rank, partial(_mending.of_same_reader, view.part, positions)
         seats = self._bad.replaced(rank, cursor.epoch, seats, partial(of_same_reader, make_item))
         is_bad = self._bad.any_among(_mending.items_in(seats))
-        others = _mending.neighbours(view, int(indices[-1]), make_item)
+        others = _mending.neighbours(view, int(indices[-1]), make_item, self._spares or ())
         seats = self._bad.mended(rank, cursor.epoch, seats, others)
         if _mending.tell_batch(self, indices, seats, is_bad=is_bad):
             return _mending.items_in(seats)

@@ -3,15 +3,23 @@
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextvars import ContextVar
 from dataclasses import replace
-from itertools import chain
+from itertools import chain, islice
 from typing import Any, Protocol
+
+import torch.distributed as dist
 
 from reshuffle import SampleDropped, Slice
 from reshuffle._slice import Samples
 from reshuffle.torch._bad_samples import BadSamples, Failed, Seat
+from reshuffle.torch._group import from_all_ranks
+from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._view import View
 
 MakeItem = Callable[[str, bytes], Any]
+
+# Machines with no more than so many samples each get spare ones, from so many machines.
+FEW_SAMPLES = 8
+LENDERS = 4
 
 # While a batch is read through `__getitem__`: by dataset and index, the key of each sample that stood in for
 # another, and whether that was a bad one.
@@ -39,15 +47,31 @@ def stand_ins(part: Samples, position: int, count: int, make_item: MakeItem) -> 
     raise SampleDropped("every sample of this slice has been dropped; go on to the next epoch")
 
 
-def neighbours(view: View, index: int, make_item: MakeItem) -> Iterator[Seat]:
-    """The rank's items after this index, and then those before it, also from before a resume."""
+def neighbours(
+    view: View, index: int, make_item: MakeItem, spares: Iterable[tuple[str, bytes]]
+) -> Iterator[Seat]:
+    """The rank's items after this index, then those before it, also from before a resume, and then others."""
 
     def positions() -> Iterator[int]:
         yield from map(view.positions.position, _after_and_before(view.remaining, index))
         whole = replace(view, start=0).positions
         yield from map(whole.position, reversed(range(len(whole) - len(view.remaining))))
 
-    return _items_at(view.part, positions(), make_item)
+    # The rest of an epoch may leave a rank, or its whole machine, only bad ones.
+    for key, sample in chain(_samples_at(view.part, chain(positions(), range(len(view.part)))), spares):
+        yield key, make_item(key, sample)
+
+
+def spare_samples(part: Slice, ranks: Ranks, group: "dist.ProcessGroup | None") -> list[tuple[str, bytes]]:
+    """A sample of each of a few machines, if the rest of an epoch may leave one of them only bad ones.
+
+    It is then a collective call.
+    """
+    if not part.checkpoint or part.divided_samples > FEW_SAMPLES * len(part.members):
+        return []
+    lends = ranks.local_rank == 0 and part.worker in part.members[:LENDERS]
+    own = list(islice(_samples_at(part, range(len(part))), int(lends)))
+    return list(chain(*from_all_ranks(own, group)))
 
 
 def of_same_reader(part: Slice, positions: Sequence[int], make_item: MakeItem, seat: int) -> Iterator[Seat]:
@@ -59,12 +83,6 @@ def of_same_reader(part: Slice, positions: Sequence[int], make_item: MakeItem, s
 def _after_and_before(places: range, index: int) -> Iterator[int]:
     index %= len(places)
     return chain(places[index + 1 :], reversed(places[:index]))
-
-
-def _items_at(part: Samples, positions: Iterable[int], make_item: MakeItem) -> Iterator[Seat]:
-    """The machine's other samples come last, since the rest of an epoch may leave a rank only bad ones."""
-    for key, sample in _samples_at(part, chain(positions, range(len(part)))):
-        yield key, make_item(key, sample)
 
 
 def read_singly(dataset: _Dataset, indices: Sequence[int]) -> tuple[list[Any], list[Seat | None] | None]:
