@@ -295,3 +295,19 @@ def resume_on_two_ranks(folder, rank, socket):
 
 def test_ranks_may_each_drop_other_batches(up, tmp_path):
     run_group(tmp_path, partial(resume_on_two_ranks, tmp_path), start_workers(up, tmp_path, 2))
+
+
+def test_a_checkpoint_that_was_half_written_over_an_earlier_runs_is_not_whole(open_dataset, tmp_path):
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer, last_checkpoint
+
+    def trainer():
+        arguments = TrainingArguments(tmp_path / "out", use_cpu=True, max_steps=4, save_steps=2)
+        return Trainer(Linear(), arguments, train_dataset=open_dataset())
+
+    trainer().train()
+    assert last_checkpoint(tmp_path / "out").endswith("checkpoint-4")
+    with patch.object(Trainer, "_save_rng_state", side_effect=SystemExit), pytest.raises(SystemExit):
+        trainer().train(str(tmp_path / "out/checkpoint-2"))
+    assert last_checkpoint(tmp_path / "out").endswith("checkpoint-2")
