@@ -770,3 +770,10 @@ def test_a_checkpoint_with_no_position_loads_with_untrained(lightning_parts, ope
         make_trainer(limit_val_batches=0).fit(resumed, data(), ckpt_path=path)
     make_trainer(limit_val_batches=0).fit(resumed, data(untrained=2), ckpt_path=path)
     assert module.model.trained_on + resumed.model.trained_on == order
+
+
+def test_seed_everything_reaches_the_loaders_processes(lightning_parts, monkeypatch):
+    make_trainer, make_module, make_data = lightning_parts
+    monkeypatch.setenv("PL_SEED_WORKERS", "1")  # as `seed_everything(workers=True)` does
+    make_trainer(max_steps=1).fit(make_module(), datamodule=(data := make_data()))
+    assert data._loader.worker_init_fn.keywords == {"rank": 0}

@@ -106,7 +106,8 @@ import sys, time, torch.distributed as dist
 from torch.utils.data import DataLoader
 from reshuffle.torch import Dataset, EpochLoader
 dist.init_process_group("gloo")
-list(loader := EpochLoader(DataLoader(Dataset(sys.argv[1], tail="pad"), 4)))
+batches = iter(loader := EpochLoader(DataLoader(Dataset(sys.argv[1], tail="pad"), 4)))
+list(zip(range(int(sys.argv[2])), batches))
 dist.barrier()
 if dist.get_rank():
     sys.stdin.read()
@@ -114,9 +115,10 @@ if dist.get_rank():
 """
 
 
-def test_a_rank_that_outlives_rank_0_prints_no_stack_trace(up):
+@pytest.mark.parametrize("batches", ["99", "5"], ids=["after a pass", "within one"])
+def test_a_rank_that_outlives_rank_0_prints_no_stack_trace(up, batches):
     group = os.environ | {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_port()), "WORLD_SIZE": "2"}
-    command = [sys.executable, "-c", ENDS_WITH_NO_WORD, up(1).socket("w0")]
+    command = [sys.executable, "-c", ENDS_WITH_NO_WORD, up(1).socket("w0"), batches]
     pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     ranks = [subprocess.Popen(command, env=group | {"RANK": rank}, **pipes) for rank in "01"]
     try:

@@ -99,6 +99,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signal became a bad sample](trainers/a-signal-became-a-bad-sample.md)
 - [Virtual local ranks waited for ever](trainers/virtual-local-ranks.md)
 - [Three silent defaults](trainers/three-silent-defaults.md)
+- [`seed_everything` missed the loader](trainers/seed-everything-missed-the-loader.md)
+- [A half-rewritten checkpoint passed for whole](trainers/a-half-rewritten-checkpoint.md)
 - [Keys missed merged samples](trainers/keys-missed-merged-samples.md)
 - [One bad sample ended a resume](trainers/one-bad-sample-ended-a-resume.md)
 - [Validation's means were not exact](trainers/validations-means-were-not-exact.md)

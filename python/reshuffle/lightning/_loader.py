@@ -7,7 +7,7 @@ from itertools import repeat
 from types import SimpleNamespace
 from typing import Any, NoReturn
 
-from lightning.fabric.utilities.data import sized_len
+from lightning.fabric.utilities.data import _auto_add_worker_init_fn, sized_len
 from lightning.pytorch import Trainer
 from torch.utils.data import DataLoader
 
@@ -17,6 +17,7 @@ from reshuffle._position import Position, Saved, Span
 from reshuffle.lightning._steps import Steps, epochs_done
 from reshuffle.torch._framework_loader import FrameworkLoader
 from reshuffle.torch._lightning_length import pass_on_length
+from reshuffle.torch._lightning_means import count_in_floats
 
 # In a checkpoint's loops: how many batches a whole epoch had.
 EPOCH_BATCHES = "reshuffle_epoch_batches"
@@ -58,6 +59,8 @@ class TrainerLoader(FrameworkLoader):
         self, loader: DataLoader[Any], trainer: Trainer, dp_rank: int | None, untrained: int | None
     ) -> None:
         super().__init__(loader, dp_rank, untrained)
+        _auto_add_worker_init_fn(loader, trainer.global_rank)  # for `seed_everything(workers=True)`
+        count_in_floats()  # the parts of a global batch differ in size
         self.dataset._changes.schedule.check_lightning(trainer, self._reader.epoch_batches)
         self.trainer, self._course.is_led = trainer, True
         self.has_trained = False

@@ -1,4 +1,4 @@
-"""Keeps the means of Lightning's `self.log` exact, though ranks have unequal parts of the validation split.
+"""Keeps the means of Lightning's `self.log` exact, though ranks have had unequal numbers of samples.
 
 With `sync_dist`, Lightning averages the ranks' counts. As integers, unequal ones would be rounded down.
 """
