@@ -151,6 +151,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A late quorum could still complete an early eviction, under the next master](a-late-quorum-under-the-next-master.md)
 - [A torchrun that was away](a-torchrun-that-was-away.md)
 - [A replacement does not take over a master](masters-are-not-replenished.md)
+- [One claim in etcd](one-claim-in-etcd.md): whose commands may run, what the wait costs, and the model of the fence
+- [Folders choose places](folders-choose-places.md): spares, names and ranks, and the simulation of the head
 
 ## Corpora
 

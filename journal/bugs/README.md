@@ -370,6 +370,21 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The batch script deleted its credentials under a preempted job](launches/the-batch-script-deleted-its-credentials.md)
 - [Two arrivals gave a job an id that no launch could follow](launches/two-arrivals-poisoned-launch-ids.md)
 - [`run` outlived the thread that looks at the masters](launches/run-outlived-its-lookout.md)
+- [Two launches that began together both saved](launches/two-launches-began-together.md)
+- [A relaunch skipped its wait for a lost machine](launches/a-relaunch-skipped-its-wait.md)
+- [A machine that woke after the end overwrote the last checkpoint](launches/a-machine-woke-after-the-end.md)
+- [New machines with a slower clock could not resume](launches/a-slower-clock-could-not-resume.md)
+- [A master's lease outlasted its machine's suspension](launches/a-lease-outlasted-a-suspension.md)
+- [A spare displaced a survivor](launches/a-spare-displaced-a-survivor.md)
+- [A spare brought its old command into the next launch](launches/a-spare-brought-its-old-command.md)
+- [Places that stayed taken](launches/places-that-stayed-taken.md)
+- [Survivors waited for a machine whose command had ended](launches/survivors-waited-for-an-ended-command.md)
+- [A replacement whose worker never called stopped the survivors](launches/a-replacement-that-never-called.md)
+- [A cut that healed as the replacement started ended both machines](launches/a-healed-cut-ended-both-machines.md)
+- [A machine whose disk hung never left](launches/a-hung-disk-kept-its-machine.md)
+- [Last words that were missed](launches/last-words-that-were-missed.md)
+- [A machine that was signalled after the head lost its command's exit code](launches/a-late-signal-lost-the-exit-code.md)
+- [A `run` that was killed with its keeper left processes](launches/a-killed-run-left-processes.md)
 
 ## A worker and its disk
 

@@ -10,7 +10,7 @@ Found by a tester of launches. The same line on new machines trained to the end,
 | end a command whose launch has lost etcd | every outage ends training, and SIGTERM itself makes a command save |
 | pause it, and kill it only once a successor is known | chosen |
 
-**Fix** (`launch/src/fence.rs`). A command runs under a permit of 12 s. Its machine renews that if the launch's leader answers, if etcd shows no later launch, or if all of etcd's members refuse connections, since no launch begins without them.
+**Fix** (`launch/src/fence`, since rebuilt on [one claim in etcd](../../one-claim-in-etcd.md)). A command runs under a permit of 12 s. Its machine renews that if the launch's leader answers, if etcd shows no later launch, or if all of etcd's members refuse connections, since no launch begins without them.
 A later launch's commands start 16 s after it has taken effect, unless it has all the machines of the last one. Its workers run meanwhile.
 
 **Cost.** Those 16 s. While etcd is silent or has no quorum, training stands still, where it used to finish the epoch. A command that is paused when its launch ends is killed, and saves nothing.

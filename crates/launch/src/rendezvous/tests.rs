@@ -377,6 +377,17 @@ fn a_launch_has_not_ended_everywhere_while_a_standby_that_lost_its_place_may_run
 }
 
 #[test]
+fn a_launch_is_later_than_the_one_in_etcd_whatever_the_clock_says() {
+    let (mut meeting, mut stage, ahead) = (Meeting::new("1"), prepared(0), LaunchId(3_600_000));
+    if let Stage::Prepared { predecessor, .. } = &mut stage {
+        *predecessor = Some(protocol::Predecessor { claim: None, writer: Some(ahead) });
+    }
+    meeting.arrive(0);
+    meeting.pass(2, &[0], &stage);
+    assert!(meeting.start_of(0).unwrap().launch > ahead);
+}
+
+#[test]
 fn made_up_launches_do_not_crowd_out_those_that_were_ruled_out() {
     let mut meeting = Meeting::new("2:4");
     let made_up = Vec::from_iter((u64::MAX - 2000..u64::MAX).map(LaunchId));

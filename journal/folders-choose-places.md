@@ -1,0 +1,36 @@
+# Folders choose places
+
+**The problem.** At the head, one record stood for a machine, a worker's name and a rank, and the first caller got all three. A tester showed four bugs of that.
+A spare always calls first, so it displaced the only survivor, and a confirmed drop was lost. A failed machine that stayed for its master held its name. A disk that came back under another rank took its old rank along.
+
+**The rule.** No blank machine keeps out one that has the job's folder, and a name is free once its holder will not train again.
+
+- The head sorts callers by their last launch, and then by their record.
+- A spare notes in its folder which launch it waited for. In the next it is seated 5 s after the last arrival if half of that launch's folders have come, and otherwise at the last call.
+- Machines and names are two tables. A failed machine gives up its name, keeps its master, and asks the masters in nobody's name.
+- In a launch of a fixed size a newcomer needs its rank to be free, and takes any free name.
+
+| option | verdict |
+|---|---|
+| only sort the callers | The spare fills the launch before the survivor has been started. 38 of 300 seeds fail. |
+| always seat a spare at the last call | Costs every relaunch with a spare 30 s. |
+| never begin on spares alone | A job must resume after losing any machines. The spare warns instead that drops are forgotten. |
+| remove a failed machine from the table | Its master is then called lost, and ballots pass over a ledger that lives. |
+| no matching by rank at all | Tried. A machine that was added under a rank of its own waited for a paused one, and took its name, which an existing test forbids. So while there is room, such a machine takes only a name that is free already. |
+
+**Cost.** A relaunch that seats a former spare begins 5 s later, or 30 s if under half of the folders have come. A survivor that comes later still is a spare, as it would be beside any new machine.
+
+## The simulation
+
+`launch/src/rendezvous/simulation` runs the real `Head` and `HeadLink` with scripted machines. It draws arrivals, cuts, deaths, failed commands, wipes, swapped ranks, replacements behind cuts and relaunches.
+It judges the rule, that no name has two holders under one permit, that a clean end leaves no command, that no living master is called lost, and that every place is filled and all exit with 0 once faults stop.
+The masters' reports and `run`'s main loop are scripted, so it says nothing of those.
+
+`make test` draws 300 launches of 2 to 6 machines and one of 1,000, in 11 s. An idle link at 1,000 machines carries 84 bytes a second. `make model` draws 9,700 more small ones, 100 of up to 99 machines, and five of 1,000.
+
+Each of these was planted in the source by hand. The first five are the bugs of 0.5.0.
+
+| planted | seeds of 300 that fail |
+|---|---|
+PLANTS
+It missed the clean end beside a replaced machine at first. Commands behind a cut ended with the others, and no launch of a fixed size got a replacement while its machine was only cut off. Both are drawn now.
