@@ -118,7 +118,12 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
     orders.extend(ballot(Some(&founded), &released, goal));
     if epoch == 0 {
         orders.extend(ballot(None, &founded, None));
-        orders.push(Order::Welcome { job: None, spec: spec.into(), link: Default::default() });
+        orders.push(Order::Welcome {
+            job: None,
+            run: Default::default(),
+            spec: spec.into(),
+            link: Default::default(),
+        });
     }
     let each: usize =
         orders.into_iter().map(|order| message::encode(&FromMaster { term: Term(1), order }).len()).sum();

@@ -3,7 +3,9 @@
 
 use std::{mem, time::Duration};
 
-use reshuffle_wire::{access::Role, control::RelayAddress, relay::ToRelay, status::OUT_OF_REACH};
+use reshuffle_wire::{
+    access::Role, control::RelayAddress, numbering::NumberingId, relay::ToRelay, status::OUT_OF_REACH,
+};
 
 use crate::{Action, LinkId, Outbox, Time, machine::ms};
 
@@ -43,6 +45,8 @@ pub struct RelayLinks<S> {
     /// The role that those listed must prove.
     peer: Role,
     is_in_a_hurry: bool,
+    /// The one that all links were greeted with.
+    numbering: NumberingId,
 }
 
 struct Relay<S> {
@@ -134,6 +138,7 @@ impl<S> Default for RelayLinks<S> {
             lost: Vec::new(),
             peer: Role::Relay,
             is_in_a_hurry: false,
+            numbering: NumberingId::default(),
         }
     }
 }
@@ -144,6 +149,14 @@ impl<S: Default> RelayLinks<S> {
         self.relays.extend(self.overheard.drain(..).map(|(_, relay)| relay));
         self.list(Vec::new(), out);
         self.peer = peer;
+    }
+
+    /// Hangs up on all if this node's numbering has changed, so that they are greeted again.
+    pub fn follow_numbering(&mut self, numbering: NumberingId, out: &mut Outbox) {
+        if mem::replace(&mut self.numbering, numbering) != numbering {
+            self.lost.extend(self.overheard.drain(..).filter_map(|(_, mut relay)| relay.hang_up(out)));
+            self.lost.extend(self.relays.iter_mut().filter_map(|relay| relay.hang_up(out)));
+        }
     }
 
     /// While set, a link whose ping has no answer is given up sooner.
@@ -201,7 +214,7 @@ impl<S: Default> RelayLinks<S> {
         &mut self,
         now: Time,
         out: &mut Outbox,
-        hello: impl Fn() -> ToRelay,
+        hello: impl Fn(NumberingId) -> ToRelay,
         is_awaited: impl Fn(&S) -> bool,
     ) {
         for (_, mut relay) in self.overheard.extract_if(.., |(until, _)| now >= *until) {
@@ -215,7 +228,7 @@ impl<S: Default> RelayLinks<S> {
             match &mut relay.connection {
                 Connection::Down { dial_at } if now >= *dial_at => {
                     let id = out.dial(self.peer, &relay.listed.address);
-                    out.send(id, &hello());
+                    out.send(id, &hello(self.numbering));
                     relay.unanswered_since.get_or_insert(now);
                     let phase = Phase::Greeting { dialled_at: now };
                     relay.connection =
@@ -363,15 +376,15 @@ mod tests {
         let (mut links, out, mut now) = (RelayLinks::<()>::default(), &mut Outbox::default(), Time::ZERO);
         links.list(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }], out);
         for link in [1, 2].map(LinkId) {
-            links.poll(now, out, || ToRelay::Ping, |_| true);
+            links.poll(now, out, |_| ToRelay::Ping, |_| true);
             links.heard(now, link).unwrap();
             now += PING_AFTER;
-            links.poll(now, out, || ToRelay::Ping, |_| true);
+            links.poll(now, out, |_| ToRelay::Ping, |_| true);
             now += unanswered_for;
             assert!(links.closed(now, link));
             now += REDIAL_AFTER;
         }
-        links.poll(now, out, || ToRelay::Ping, |_| true);
+        links.poll(now, out, |_| ToRelay::Ping, |_| true);
         out.actions.contains(&Action::TrySmallPackets)
     }
 
@@ -381,10 +394,10 @@ mod tests {
             let (mut links, out) = (RelayLinks::<()>::default(), &mut Outbox::default());
             links.list(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }], out);
             links.set_is_in_a_hurry(is_in_a_hurry);
-            links.poll(Time::ZERO, out, || ToRelay::Ping, |_| true);
+            links.poll(Time::ZERO, out, |_| ToRelay::Ping, |_| true);
             links.heard(Time::ZERO, LinkId(1)).unwrap();
             for now in [PING_AFTER, PING_AFTER + GIVE_UP_IN_A_HURRY_AFTER] {
-                links.poll(now, out, || ToRelay::Ping, |_| true);
+                links.poll(now, out, |_| ToRelay::Ping, |_| true);
             }
             assert_eq!(links.has(LinkId(1)), !is_in_a_hurry);
         }

@@ -21,6 +21,11 @@ impl JobSpec {
         first..first + (end - start)
     }
 
+    /// How many training samples the job began with. Added ones have the next ids.
+    pub fn first_samples(&self) -> u64 {
+        self.additions().iter().fold(self.sizes.samples(), |left, it| left.saturating_sub(it.samples))
+    }
+
     pub fn has_sample(&self, SampleId(sample): SampleId) -> bool {
         sample < self.sizes.samples() || self.validation_ids().contains(&sample)
     }

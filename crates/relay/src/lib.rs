@@ -21,11 +21,12 @@ use reshuffle_node::{
     machine::ms,
     master_link::MasterLink,
 };
-use reshuffle_plan::{JobId, SizeProfile};
+use reshuffle_plan::SizeProfile;
 use reshuffle_wire::{
     control::{Order, RelayAssignment, RoleInfo, ToMaster},
     frame::BlockId,
     message::{self, DecodeError, Malformed},
+    numbering::Numbering,
     record::JobName,
     relay::{Address, Caller, FromRelay, Purpose, ToRelay},
     version::OtherVersion,
@@ -62,9 +63,9 @@ pub struct RelayConfig {
 pub struct Relay {
     master: MasterLink,
     address: String,
-    /// Absent until a master has welcomed this relay. Until then all callers are turned away.
-    job: Option<JobId>,
-    /// The sizes of that job's samples, to tell how long a fetch takes.
+    /// Until a master has welcomed this relay, all callers are turned away.
+    numbering: Numbering,
+    /// The sizes of the job's samples, to tell how long a fetch takes.
     sizes: Option<SizeProfile>,
     senders: Senders,
     link: SharedLink,
@@ -90,7 +91,7 @@ impl Relay {
             workers: Workers::new(config.identity.incarnation.0.into(), config.memory),
             master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             address: config.address,
-            job: None,
+            numbering: Numbering::default(),
             sizes: None,
             senders: Senders::default(),
             link: SharedLink::default(),
@@ -106,10 +107,17 @@ impl Relay {
         }
     }
 
-    fn obey(&mut self, order: Order) {
+    fn obey(&mut self, order: Order, out: &mut Outbox) {
         match order {
-            Order::Welcome { spec, link, .. } => {
-                (self.job, self.sizes) = (Some(spec.id()), Some(spec.sizes));
+            Order::Welcome { run, spec, link, .. } => {
+                let last = mem::replace(&mut self.numbering, Numbering::of(run, &spec));
+                if !self.numbering.includes(last.id()) {
+                    for link in self.workers.links().into_iter().chain(self.senders.links()) {
+                        self.hang_up(link, out);
+                    }
+                    self.link.drop_repairs();
+                }
+                self.sizes = Some(spec.sizes);
                 self.workers.set_loss(link.loss);
             }
             Order::RelayAssignment(RelayAssignment { bits_per_second, serial, epoch, workers, relays }) => {
@@ -134,15 +142,17 @@ impl Relay {
         hello: ToRelay,
         out: &mut Outbox,
     ) -> Result<(), Malformed> {
-        match hello {
-            ToRelay::Hello { job, caller: Caller::Sender { incarnation }, .. } if Some(job) == self.job => {
+        let caller = match hello {
+            ToRelay::Hello { numbering, caller, .. } if self.numbering.includes(numbering) => caller,
+            _ => return Err(Malformed("hello")),
+        };
+        match caller {
+            Caller::Sender { incarnation } => {
                 tracing::debug!(?link, "a sender has connected");
                 self.first_sender_at.get_or_insert(now);
                 self.senders.add(now, link, incarnation);
             }
-            ToRelay::Hello { job, caller: Caller::Worker { name, listed_by }, .. }
-                if Some(job) == self.job =>
-            {
+            Caller::Worker { name, listed_by } => {
                 if self.workers.is_replaced(now, &name, listed_by) {
                     out.close(link);
                     return Ok(());
@@ -154,7 +164,6 @@ impl Relay {
                 self.workers.add(now, link, name, listed_by);
                 self.tell_worker(link, &FromRelay::Probed { number: 0 }, out);
             }
-            _ => return Err(Malformed("hello")),
         }
         Ok(())
     }
@@ -368,7 +377,7 @@ impl Machine for Relay {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if self.master.is(link) {
             if let Some(order) = self.master.receive(now, link, &body, out) {
-                self.obey(order);
+                self.obey(order, out);
             }
             return;
         }

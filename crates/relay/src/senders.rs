@@ -109,6 +109,10 @@ impl Senders {
         self.links.get_mut(&link)
     }
 
+    pub fn links(&self) -> Vec<LinkId> {
+        self.links.keys().copied().collect()
+    }
+
     pub fn link_of(&self, incarnation: Incarnation) -> Option<LinkId> {
         self.links.iter().find(|(_, sender)| sender.incarnation == incarnation).map(|(&link, _)| link)
     }

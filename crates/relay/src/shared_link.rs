@@ -132,6 +132,12 @@ impl SharedLink {
         self.others.retain(|message| message.sender != sender);
     }
 
+    /// Repairs outlast their senders, and go to whoever has their receiver's name by then.
+    pub fn drop_repairs(&mut self) {
+        self.repairs.clear();
+        self.repair_bytes = 0;
+    }
+
     /// Drops a sender's bursts of the stream, and returns how much of its window they took.
     pub fn withdraw_stream(&mut self, sender: LinkId) -> u64 {
         let mut bytes = 0;

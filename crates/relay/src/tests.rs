@@ -1,6 +1,10 @@
 use reshuffle_node::{Action, relay_links::RelayLinks};
+use reshuffle_plan::{
+    JobSpec, SchemeKind,
+    grid::{Addition, CorpusChange, GridSpec, Weight},
+};
 use reshuffle_wire::{
-    control::{BallotNumber, RelayAddress},
+    control::{BallotNumber, RelayAddress, RunId},
     frame::Incarnation,
     message::LENGTH_BYTES,
     relay::{ACK_BYTES, Envelope, MAX_UNCONFIRMED_BYTES, Receivers, address_of, frames_head},
@@ -63,14 +67,14 @@ fn a_stream_that_overtakes_the_word_of_a_release_counts_towards_the_next() {
         relay.receive_from_sender(now, SENDER, ToRelay::Burst(envelope), frames_head(0).into(), out).unwrap();
         relay.forward(now, out);
     };
-    relay.obey(assignment(5));
+    relay.obey(assignment(5), &mut Outbox::default());
     // Neither an old word nor a wild one moves the count.
     [5, 4, 900].into_iter().for_each(|serial| burst_towards(&mut relay, serial, out));
     burst_towards(&mut relay, 6, out);
     // This was sent before the release, as the relay's share moved.
-    relay.obey(assignment(5));
+    relay.obey(assignment(5), &mut Outbox::default());
     burst_towards(&mut relay, 6, out);
-    relay.obey(assignment(6));
+    relay.obey(assignment(6), &mut Outbox::default());
     let counted = relay.counters.report().map(|(serial, it)| (serial, it.payload_bytes, it.abandoned_bytes));
     assert_eq!(counted, [(6, 2, 0), (5, 3, 0)]);
 }
@@ -79,7 +83,7 @@ fn a_stream_that_overtakes_the_word_of_a_release_counts_towards_the_next() {
 #[test]
 fn a_relay_tells_its_counts_to_no_master_that_has_yet_to_welcome_it() {
     let (mut relay, mut out) = (relay(), Outbox::default());
-    relay.obey(Order::RelayAssignment(ASSIGNMENT));
+    relay.obey(Order::RelayAssignment(ASSIGNMENT), &mut Outbox::default());
     relay.counters.count(Purpose::Stream, 1, 1000);
     relay.poll(Time::ZERO, &mut out);
     let told = out.actions.iter().filter_map(|action| match action {
@@ -90,11 +94,76 @@ fn a_relay_tells_its_counts_to_no_master_that_has_yet_to_welcome_it() {
     assert_eq!(tallies, [ToMaster::Tallies(Default::default())]);
 }
 
+/// A job that has added a source with each of these digests.
+fn job_with(additions: &[u8]) -> JobSpec {
+    let sizes = SizeProfile::of(10, |_| 5);
+    let first = JobSpec {
+        grid: Some(GridSpec::new(1, 0)),
+        ..JobSpec::of_sizes(SchemeKind::Grid, 1.0, sizes.clone())
+    };
+    (1..).zip(additions).fold(first, |spec, (sources_before, &digest)| {
+        let (flags, extends, read_as) = Default::default();
+        let addition = Addition { digest: [digest; 32], samples: 10, flags, extends, read_as };
+        let (name, weight, sizes) = (format!("source{sources_before}"), Weight::ONE, sizes.clone());
+        let change = CorpusChange::Add { name, weight, sizes, addition, sources_before, not_before: 0 };
+        spec.changed(&change, None).unwrap()
+    })
+}
+
+fn welcome(run: RunId, additions: &[u8]) -> Order {
+    Order::Welcome { job: None, run, spec: job_with(additions).into(), link: Default::default() }
+}
+
+/// Has a sender and a worker of that run and those additions say hello. Returns how many callers the relay then has.
+fn callers_with(relay: &mut Relay, run: RunId, additions: &[u8]) -> usize {
+    let numbering = Numbering::of(run, &job_with(additions)).id();
+    let hellos = [
+        ToRelay::hello_sender(numbering, Incarnation(2)),
+        ToRelay::hello_worker(numbering, "w0".into(), None),
+    ];
+    for (link, hello) in [SENDER, WORKER].into_iter().zip(hellos) {
+        relay.receive(
+            Time::ZERO,
+            link,
+            message::encode(&hello).slice(LENGTH_BYTES..),
+            &mut Outbox::default(),
+        );
+    }
+    relay.senders.len() + relay.workers.len()
+}
+
+#[test]
+fn only_callers_of_its_run_that_have_no_other_addition_are_taken() {
+    let taken = |run, additions| {
+        let mut relay = relay();
+        relay.obey(welcome(RunId(1), &[7, 8]), &mut Outbox::default());
+        callers_with(&mut relay, RunId(run), additions)
+    };
+    assert_eq!([&[][..], &[7], &[7, 8]].map(|it| taken(1, it)), [2; 3]);
+    assert_eq!([&[8][..], &[7, 9], &[8, 7], &[7, 8, 9]].map(|it| taken(1, it)), [0; 4]);
+    assert_eq!([&[][..], &[7, 8]].map(|it| taken(2, it)), [0; 2]);
+}
+
+#[test]
+fn callers_are_cut_off_when_the_job_loses_an_addition_or_is_founded_again() {
+    let left = |run, additions| {
+        let mut relay = relay();
+        relay.obey(welcome(RunId(1), &[7]), &mut Outbox::default());
+        assert_eq!(callers_with(&mut relay, RunId(1), &[7]), 2);
+        relay.obey(welcome(RunId(run), additions), &mut Outbox::default());
+        relay.senders.len() + relay.workers.len()
+    };
+    assert_eq!(
+        [left(1, &[7]), left(1, &[7, 8]), left(1, &[]), left(1, &[8]), left(2, &[7])],
+        [2, 2, 0, 0, 0]
+    );
+}
+
 /// Says hello as `w0` on this link, and returns whether the name is then that link's.
 fn takes_the_name(relay: &mut Relay, now: Time, link: u64, ballot: Option<u64>) -> bool {
-    let job = *relay.job.get_or_insert(JobId([1; 16]));
+    relay.obey(welcome(RunId(1), &[]), &mut Outbox::default());
     let listed_by = ballot.map(|count| BallotNumber { count, ..BallotNumber::default() });
-    let hello = ToRelay::hello_worker(job, "w0".into(), listed_by);
+    let hello = ToRelay::hello_worker(relay.numbering.id(), "w0".into(), listed_by);
     relay.receive_hello(now, LinkId(link), hello, &mut Outbox::default()).unwrap();
     relay.workers.link_of("w0") == Some(LinkId(link))
 }
@@ -152,7 +221,7 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
 /// of 64 bursts of 256 KiB for all of them it takes in one instant, and whether it then tells the master.
 fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
     let (mut relay, now, sender, out) = (relay_within(memory), Time::ZERO, LinkId(0), &mut Outbox::default());
-    relay.obey(Order::RelayAssignment(RelayAssignment { relays, ..ASSIGNMENT }));
+    relay.obey(Order::RelayAssignment(RelayAssignment { relays, ..ASSIGNMENT }), &mut Outbox::default());
     (1..=240).for_each(|worker| relay.workers.add(now, LinkId(worker), format!("w{worker}"), None));
     relay.senders.add(now, sender, Incarnation(2));
     let mut message = frames_head((256 << 10) - frames_head(0).len());
@@ -198,7 +267,10 @@ fn several_relays_together_queue_about_as_much_as_one() {
 fn capped_bursts_taken(read_every: u64, burst_bytes: usize) -> (u64, bool) {
     let (mut relay, sender, out) = (relay(), LinkId(0), &mut Outbox::default());
     let bits_per_second = Some(burst_bytes as u64 * 8 * 50);
-    relay.obey(Order::RelayAssignment(RelayAssignment { bits_per_second, relays: 32, ..ASSIGNMENT }));
+    relay.obey(
+        Order::RelayAssignment(RelayAssignment { bits_per_second, relays: 32, ..ASSIGNMENT }),
+        &mut Outbox::default(),
+    );
     (1..=8).for_each(|worker| relay.workers.add(Time::ZERO, LinkId(worker), format!("w{worker}"), None));
     relay.senders.add(Time::ZERO, sender, Incarnation(2));
     let mut message = frames_head(burst_bytes - frames_head(0).len());
@@ -351,7 +423,7 @@ fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
     (0..2).for_each(|_| _ = out.dial_master("m0"));
     for step in 0..100 {
         let now = ms(100 * step);
-        links.poll(now, sender_out, || ToRelay::Ping, |()| true);
+        links.poll(now, sender_out, |_| ToRelay::Ping, |()| true);
         for action in sender_out.actions.drain(..) {
             if let Action::Send { head, .. } = action {
                 relay.receive(now, SENDER, head.slice(LENGTH_BYTES..), out);
@@ -360,7 +432,7 @@ fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
         relay.obey(Order::RelayAssignment(RelayAssignment {
             bits_per_second: Some(80_000_000 + step),
             ..ASSIGNMENT
-        }));
+        }), &mut Outbox::default());
         relay.poll(now, out);
         if out.actions.drain(..).any(|action| matches!(action, Action::Send { link: SENDER, .. })) {
             links.heard(now, SENDER).unwrap();
@@ -402,7 +474,7 @@ fn workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed() {
 #[test]
 fn a_relay_tells_its_senders_while_many_workers_wait_for_what_it_has_taken() {
     let (mut relay, workers) = (relay(), (10..26).map(LinkId));
-    relay.obey(Order::RelayAssignment(RelayAssignment { relays: 2, ..ASSIGNMENT }));
+    relay.obey(Order::RelayAssignment(RelayAssignment { relays: 2, ..ASSIGNMENT }), &mut Outbox::default());
     relay.senders.add(Time::ZERO, SENDER, Incarnation(2));
     workers.clone().for_each(|link| relay.workers.add(Time::ZERO, link, format!("w{}", link.0), None));
     workers.clone().for_each(|link| _ = relay.workers.count_sent(Time::ZERO, link, ACK_BYTES + 1000));

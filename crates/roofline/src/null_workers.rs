@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use reshuffle_node::{HEARTBEAT, LinkId, Machine, Outbox, Time};
-use reshuffle_plan::{JobId, Needs, SEGMENTS, Stream};
+use reshuffle_plan::{Needs, SEGMENTS, Stream};
 use reshuffle_shell::Network;
 use reshuffle_wire::{
     access::Role,
@@ -22,6 +22,7 @@ use reshuffle_wire::{
     control::{Directive, FromMaster, GoalProgress, Order, RoleInfo, ToMaster, WorkerInfo, WorkerReport},
     frame::Incarnation,
     message,
+    numbering::{Numbering, NumberingId},
     patch::Patch,
     record::{HolderSummary, JobHolder},
     relay::{ACK_BYTES, FromRelay, ToRelay},
@@ -106,7 +107,7 @@ struct NullWorker {
     master: Option<LinkId>,
     holder: JobHolder,
     /// With the role of those that bring the stream.
-    job: Option<(JobId, Role)>,
+    job: Option<(NumberingId, Role)>,
     report: WorkerReport,
     upstreams: FxHashMap<LinkId, Upstream>,
     stream_is_over: bool,
@@ -144,8 +145,11 @@ impl NullWorker {
 
     fn obey(&mut self, order: Order, all: &NullWorkers, out: &mut Outbox) -> Result<()> {
         match order {
-            Order::Welcome { spec, link, .. } => {
-                self.job = Some((spec.id(), if link.uses_relays() { Role::Relay } else { Role::Sender }));
+            Order::Welcome { run, spec, link, .. } => {
+                self.job = Some((
+                    Numbering::of(run, &spec).id(),
+                    if link.uses_relays() { Role::Relay } else { Role::Sender },
+                ));
                 self.report.asking.get_or_insert(0);
             }
             Order::Relays(relays) if !self.is_deaf(all) => {

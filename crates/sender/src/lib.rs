@@ -50,6 +50,7 @@ use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, Order, RoleInfo, SenderReport, ToMaster, TransportKind},
     erasure::{self, Eraser, ErasureReport},
     frame::Incarnation,
+    numbering::Numbering,
     record::JobName,
     status::{CorpusPaths, StoreTraffic},
     voucher::VoucherKey,
@@ -225,24 +226,17 @@ impl Sender {
     }
 
     /// Changes to the transport that the master names. The stream's bursts in the old one are dropped.
-    fn choose_transport(
-        &mut self,
-        spec: &JobSpec,
-        link: &LinkSettings,
-        out: &mut Outbox,
-    ) -> Result<(), String> {
+    fn choose_transport(&mut self, link: &LinkSettings, out: &mut Outbox) -> Result<(), String> {
         if self.transport_kind == link.transport() {
             return Ok(());
         }
         self.transport.shut_down(out);
         self.transport = match link.transport() {
             TransportKind::Multicast(settings) => {
-                Box::new(MulticastTransport::new(spec.id(), self.incarnation, settings, self.memory, out)?)
+                Box::new(MulticastTransport::new(self.incarnation, settings, self.memory, out)?)
             }
             TransportKind::Relays => Box::new(RelayTransport::new(self.incarnation)),
-            TransportKind::Peers => {
-                Box::new(UnicastTransport::new(spec.id(), self.incarnation, self.memory, out))
-            }
+            TransportKind::Peers => Box::new(UnicastTransport::new(self.incarnation, self.memory, out)),
         };
         self.transport_kind = link.transport();
         Ok(())
@@ -250,17 +244,18 @@ impl Sender {
 
     fn obey(&mut self, now: Time, order: Order, out: &mut Outbox) {
         match order {
-            Order::Welcome { job, spec, link } => {
+            Order::Welcome { job, run, spec, link } => {
                 let is_our_corpus =
                     spec.corpus == self.corpus && (spec.sizes == self.sizes || spec.grid.is_some());
                 if !is_our_corpus || self.spec.as_ref().is_some_and(|known| !known.is_same_job(&spec)) {
                     return out
                         .fail("the master describes another job than this sender's manifest; restart both");
                 }
-                if let Err(line) = self.choose_transport(&spec, &link, out) {
+                if let Err(line) = self.choose_transport(&link, out) {
                     return out.fail(line);
                 }
                 self.transport.welcomed(now, &link);
+                self.transport.follow_numbering(now, &Numbering::of(run, &spec), out);
                 let key = VoucherKey::new(&self.voucher_secret, &spec);
                 self.transport.vouch_with(&key);
                 self.labels.set_key(key);
@@ -530,8 +525,8 @@ impl Machine for Sender {
             self.stream.abandon();
             self.transport.withdraw_stream(out);
         }
-        if let Some(spec) = &self.spec {
-            self.transport.poll(now, spec, out);
+        if self.spec.is_some() {
+            self.transport.poll(now, out);
         }
         self.repairs.age(now);
         self.handle_transport_events(out);

@@ -10,11 +10,11 @@ use reshuffle_node::{
     relay_links::{RELAYS_FIND_A_MASTER_WITHIN, RelayLinks},
     window_estimator::WindowEstimator,
 };
-use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
     control::{LinkSettings, Order, RelayAddress},
     frame::{BlockId, Incarnation},
     message,
+    numbering::Numbering,
     relay::{Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Purpose, ToRelay, burst_head},
 };
 
@@ -115,6 +115,11 @@ impl Transport for RelayTransport {
         self.growing_list = Some((now + RELAYS_FIND_A_MASTER_WITHIN, listed));
     }
 
+    fn follow_numbering(&mut self, _: Time, numbering: &Numbering, out: &mut Outbox) {
+        self.relays.follow_numbering(numbering.id(), out);
+        self.return_lost_bursts();
+    }
+
     fn obey(&mut self, order: Order, out: &mut Outbox) {
         if let Order::Relays(listed) = order {
             match &mut self.growing_list {
@@ -161,11 +166,11 @@ impl Transport for RelayTransport {
         self.return_lost_bursts();
     }
 
-    fn poll(&mut self, now: Time, job: &JobSpec, out: &mut Outbox) {
+    fn poll(&mut self, now: Time, out: &mut Outbox) {
         if let Some((_, Some(listed))) = self.growing_list.take_if(|(whole_at, _)| now >= *whole_at) {
             self.relays.list(listed, out);
         }
-        let hello = || ToRelay::hello_sender(job.id(), self.incarnation);
+        let hello = |numbering| ToRelay::hello_sender(numbering, self.incarnation);
         self.relays.poll(now, out, hello, |_| true);
         self.return_lost_bursts();
     }
@@ -243,7 +248,6 @@ impl Transport for RelayTransport {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use reshuffle_plan::{SchemeKind, SizeProfile};
     use reshuffle_wire::{message::LENGTH_BYTES, relay::Receivers};
 
     use super::*;
@@ -270,11 +274,10 @@ mod tests {
     #[test]
     fn a_relay_has_time_to_find_a_new_master_before_its_bursts_are_sent_again() {
         let relay = |number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number) };
-        let job = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(1, |_| 1));
         for finds_it in [true, false] {
             let (transport, out) = (&mut RelayTransport::new(Incarnation(1)), &mut Outbox::default());
             transport.obey(Order::Relays(vec![relay(0), relay(1)]), out);
-            transport.poll(Time::ZERO, &job, out);
+            transport.poll(Time::ZERO, out);
             confirm(transport, LinkId(1), 0);
             send_one(transport);
             transport.welcomed(Time::ZERO, &LinkSettings::default());
@@ -282,7 +285,7 @@ mod tests {
             if finds_it {
                 transport.obey(Order::Relays(vec![relay(1), relay(0)]), out);
             }
-            transport.poll(RELAYS_FIND_A_MASTER_WITHIN, &job, out);
+            transport.poll(RELAYS_FIND_A_MASTER_WITHIN, out);
             assert_eq!(matches!(transport.next_event(), Some(Event::Returned(..))), !finds_it);
         }
     }
@@ -293,7 +296,7 @@ mod tests {
         let relays = (0..3)
             .map(|number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number) });
         transport.obey(Order::Relays(relays.collect()), out);
-        transport.poll(Time::ZERO, &JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(1, |_| 1)), out);
+        transport.poll(Time::ZERO, out);
         let (stalled, mut bursts) = (LinkId(1), [1, 2, 3].map(|link| (LinkId(link), 0)));
         bursts.iter().for_each(|&(link, _)| confirm(transport, link, 0));
         for _ in 0..21 {
@@ -312,7 +315,7 @@ mod tests {
         let (transport, out) = (&mut RelayTransport::new(Incarnation(1)), &mut Outbox::default());
         let relay = |number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number) };
         transport.obey(Order::Relays(vec![relay(0), relay(1)]), out);
-        transport.poll(Time::ZERO, &JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(1, |_| 1)), out);
+        transport.poll(Time::ZERO, out);
         let (behind, other) = (LinkId(1), LinkId(2));
         [behind, other].into_iter().for_each(|link| confirm(transport, link, 0));
         transport.receive(

@@ -5,11 +5,11 @@
 
 use bytes::Bytes;
 use reshuffle_node::{LinkId, Outbox, Time};
-use reshuffle_plan::JobSpec;
 use reshuffle_wire::{
     control::{LinkSettings, Order, ToMaster},
     frame::BlockId,
     multicast::Announcement,
+    numbering::Numbering,
     relay::{Address, FetchList, Receivers},
     repair::RepairRequest,
     voucher::{Claim, Verdict, VoucherKey},
@@ -86,6 +86,9 @@ pub trait Transport {
     /// A master has welcomed this sender.
     fn welcomed(&mut self, _now: Time, _link: &LinkSettings) {}
 
+    /// Comes with each welcome, and hangs up as the [rules](reshuffle_wire::numbering) say.
+    fn follow_numbering(&mut self, now: Time, numbering: &Numbering, out: &mut Outbox);
+
     /// Comes with each welcome, since the job may have added a source.
     fn vouch_with(&mut self, _key: &VoucherKey) {}
 
@@ -98,7 +101,7 @@ pub trait Transport {
     fn closed(&mut self, now: Time, link: LinkId);
 
     /// Opens links, and gives up dead ones.
-    fn poll(&mut self, now: Time, job: &JobSpec, out: &mut Outbox);
+    fn poll(&mut self, now: Time, out: &mut Outbox);
 
     /// When it must be polled again, if that is urgent.
     fn due_at(&mut self, _now: Time) -> Option<Time> {

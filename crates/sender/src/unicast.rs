@@ -10,11 +10,11 @@ use bytes::Bytes;
 use reshuffle_node::{
     Action, LinkId, Memory, Outbox, Time, fan_out::Workers, listener::Listener, machine::ms, pacer::Pacer,
 };
-use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_wire::{
     control::{LinkSettings, Order, ToMaster},
     frame::{BlockId, Incarnation},
     message,
+    numbering::Numbering,
     relay::{FromRelay, Purpose},
     voucher::{Verdict, VoucherKey},
 };
@@ -66,10 +66,10 @@ impl Waiting {
 }
 
 impl UnicastTransport {
-    pub fn new(job: JobId, incarnation: Incarnation, memory: Memory, out: &mut Outbox) -> Self {
+    pub fn new(incarnation: Incarnation, memory: Memory, out: &mut Outbox) -> Self {
         Self {
             listener: Listener::open(out),
-            links: WorkerLinks::new(job, Workers::new(incarnation.0.into(), memory)),
+            links: WorkerLinks::new(Workers::new(incarnation.0.into(), memory)),
             vouching: Vouching::default(),
             repairs: VecDeque::new(),
             others: VecDeque::new(),
@@ -159,6 +159,13 @@ impl Transport for UnicastTransport {
         self.links.counters.forget_reports();
     }
 
+    fn follow_numbering(&mut self, now: Time, numbering: &Numbering, out: &mut Outbox) {
+        for link in self.links.follow_numbering(numbering) {
+            out.close(link);
+            self.closed(now, link);
+        }
+    }
+
     fn obey(&mut self, order: Order, _: &mut Outbox) {
         if let Order::RelayAssignment(assignment) = order {
             self.links.assign(assignment);
@@ -205,7 +212,7 @@ impl Transport for UnicastTransport {
         self.vouching.set_key(key.clone());
     }
 
-    fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
+    fn poll(&mut self, now: Time, out: &mut Outbox) {
         self.pacer.set_rate(now, self.links.assignment.and_then(|it| it.bits_per_second));
         for (receiver, vouchers) in self.vouching.take_due(now) {
             for link in self.links.workers.links_at(receiver) {

@@ -8,10 +8,10 @@ use reshuffle_node::{
     fan_out::{Counters, Workers},
     machine::ms,
 };
-use reshuffle_plan::JobId;
 use reshuffle_wire::{
     control::{RelayAssignment, ToMaster},
     message,
+    numbering::Numbering,
     relay::{Address, Caller, FromRelay, ToRelay},
 };
 
@@ -26,7 +26,7 @@ const MAX_REQUESTS_A_WORKER: usize = 8;
 const MAX_WORKERS: usize = u16::MAX as usize;
 
 pub struct WorkerLinks {
-    job: JobId,
+    numbering: Numbering,
     pub workers: Workers,
     pub counters: Counters,
     /// Absent until the master has given this sender its share of the cap.
@@ -58,9 +58,9 @@ pub enum Heard {
 }
 
 impl WorkerLinks {
-    pub fn new(job: JobId, workers: Workers) -> Self {
+    pub fn new(workers: Workers) -> Self {
         Self {
-            job,
+            numbering: Numbering::default(),
             workers,
             counters: Counters::default(),
             assignment: None,
@@ -69,6 +69,12 @@ impl WorkerLinks {
             open_requests: BTreeMap::new(),
             report_counts_at: Time::ZERO,
         }
+    }
+
+    /// Returns the links to hang up on.
+    pub fn follow_numbering(&mut self, numbering: &Numbering) -> Vec<LinkId> {
+        let last = mem::replace(&mut self.numbering, numbering.clone());
+        if numbering.includes(last.id()) { Vec::new() } else { self.workers.links() }
     }
 
     /// Workers are about to dial: the sender has begun to listen, or a new master lists it.
@@ -84,8 +90,8 @@ impl WorkerLinks {
     /// A request for repair is turned away unless there is room for it.
     pub fn receive(&mut self, now: Time, link: LinkId, body: &[u8], has_room_for_repair: bool) -> Heard {
         match (message::decode(body), self.workers.address_of(link)) {
-            (Ok(ToRelay::Hello { job, caller: Caller::Worker { name, listed_by }, .. }), None)
-                if job == self.job
+            (Ok(ToRelay::Hello { numbering, caller: Caller::Worker { name, listed_by }, .. }), None)
+                if self.numbering.includes(numbering)
                     && self.workers.len() < MAX_WORKERS
                     && !self.workers.is_replaced(now, &name, listed_by) =>
             {

@@ -28,6 +28,7 @@ use reshuffle_wire::{
     frame::{BlockId, Incarnation, frames},
     message::{self, LENGTH_BYTES, Message},
     multicast::{MulticastSettings, SocketReport, datagram_wire_bytes},
+    numbering::Numbering,
     pool::Pool,
     relay::{FromRelay, ToRelay},
     repair::{Assembler, RepairRequest},
@@ -211,11 +212,13 @@ impl Rig {
     }
 
     fn begin_job(&mut self, spec: JobSpec, mtu: u16) {
-        let (job, range) = (spec.id(), "239.192.0.0/16".parse().unwrap());
+        let (numbering, range) =
+            (Numbering::of(Default::default(), &spec).id(), "239.192.0.0/16".parse().unwrap());
         let multicast =
             Some(MulticastSettings { range, max_groups: 127, port: 1, ttl: 1, mtu, has_braids: false });
         self.order(Order::Welcome {
             job: None,
+            run: Default::default(),
             spec: spec.into(),
             link: LinkSettings { multicast, ..Default::default() },
         });
@@ -242,7 +245,10 @@ impl Rig {
         };
         self.order(Order::StartGoal { goal, members: members.clone(), serial: 1 });
         for (worker, name) in (0..).zip(members.names()) {
-            self.tell(LinkId(100 + u64::from(worker)), &ToRelay::hello_worker(job, name.to_string(), None));
+            self.tell(
+                LinkId(100 + u64::from(worker)),
+                &ToRelay::hello_worker(numbering, name.to_string(), None),
+            );
             self.order(Order::WorkerNeeds { worker, needs: Needs::NO_EXCEPTIONS });
         }
         self.order(Order::SendSegments { segments: 0..SEGMENTS, is_urgent: false, skips_unreadable: false });

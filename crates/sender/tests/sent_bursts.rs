@@ -28,6 +28,7 @@ use reshuffle_wire::{
     },
     frame::{BlockId, Incarnation, frames},
     message::{self, LENGTH_BYTES, Message},
+    numbering::Numbering,
     pool::Pool,
     relay::{FetchList, FromRelay, Purpose, ToRelay},
     repair::{Assembler, RepairRequest},
@@ -174,7 +175,9 @@ impl Rig {
         let spec = Box::new(JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes));
         let link = LinkSettings { loss: Loss { rate: 0.01, ..Loss::default() }, ..LinkSettings::default() };
         let relays = vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(2) }];
-        for order in [Order::Welcome { job: None, spec, link }, Order::Relays(relays)] {
+        for order in
+            [Order::Welcome { job: None, run: Default::default(), spec, link }, Order::Relays(relays)]
+        {
             rig.say(MASTER, &FromMaster { term: Term(1), order });
         }
         rig.now += hello_takes;
@@ -400,15 +403,15 @@ fn a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_sl
 fn called_by_workers() -> (Rig, impl Fn(u64) -> ToRelay) {
     let mut rig = Rig::on_a_lossy_link();
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES));
-    let job = spec.id();
+    let numbering = Numbering::of(Default::default(), &spec).id();
     let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
     let assignment = RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 1, relays: 1 };
     rig.obey_all([
-        Order::Welcome { job: None, spec: Box::new(spec), link },
+        Order::Welcome { job: None, run: Default::default(), spec: Box::new(spec), link },
         Order::RelayAssignment(assignment),
     ]);
     let ballot = |count| BallotNumber { count, ..BallotNumber::default() };
-    (rig, move |count| ToRelay::hello_worker(job, "w0".into(), Some(ballot(count))))
+    (rig, move |count| ToRelay::hello_worker(numbering, "w0".into(), Some(ballot(count))))
 }
 
 #[test]

@@ -84,7 +84,12 @@ impl Victim {
         let mut out = Outbox::default();
         machine.poll(Time::ZERO, &mut out);
         let mut victim = Self { machine, spec: spec.clone(), out, last_line: None };
-        victim.order(Order::Welcome { job: None, spec: Box::new(spec), link: Default::default() });
+        victim.order(Order::Welcome {
+            job: None,
+            run: Default::default(),
+            spec: Box::new(spec),
+            link: Default::default(),
+        });
         victim
     }
 

@@ -4,7 +4,7 @@
 use std::{borrow::Cow, io};
 
 use reshuffle_marks::mark;
-use reshuffle_plan::JobId;
+use reshuffle_plan::{JobId, RecordId};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -100,15 +100,21 @@ impl Store {
         Ok(store)
     }
 
-    /// Makes a store that is not open another job's, whose samples must have the same ids. A crash meanwhile may lose
+    /// Makes a store that is not open another job's, with only the records that it `keeps`. A crash meanwhile may lose
     /// samples, but leaves a sound store of either job.
-    pub fn give_to(disk: &dyn Disk, job: JobId, worker_record: Vec<u8>) -> Result<(), OpenError> {
+    pub fn give_to(
+        disk: &dyn Disk,
+        job: JobId,
+        worker_record: Vec<u8>,
+        keeps: impl Fn(RecordId) -> bool,
+    ) -> Result<(), OpenError> {
         let (header, mut records) = (Header::read(disk)?.ok_or(OpenError::OtherJob)?, Vec::new());
         let end = Index::new(disk.len(File::Index)?).space.end();
         let retag = |slot, record: IndexRecord<Cow<[u8]>>| {
             (slot, IndexRecord { job: job_tag(job), ..record.into_owned() })
         };
         Scan::run(disk, end, retag, |record| records.push(record)).map_err(|_| OpenError::OtherJob)?;
+        records.retain(|(_, record)| keeps(record.sample));
         disk.set_len(File::Index, 0).and_then(|()| disk.sync_all())?;
         Header { job, worker_record, ..header }.write(disk)?;
         Ok(index_file::write(disk, &[], &records)?)

@@ -78,7 +78,12 @@ fn main() {
     row("its commit and the next goal", &order(Order::Direct(directive.into())));
     row(
         "welcome, uneven sizes",
-        &order(Order::Welcome { job: None, spec: spec.into(), link: Default::default() }),
+        &order(Order::Welcome {
+            job: None,
+            run: Default::default(),
+            spec: spec.into(),
+            link: Default::default(),
+        }),
     );
     row("a worker's report", &ToMaster::Worker(report));
     row("a wiped worker's needs", &ToMaster::Needs { goal: GoalId(400), needs: wiped });

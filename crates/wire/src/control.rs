@@ -474,8 +474,9 @@ pub enum Order {
     Alive,
     /// One line with the cause and the remedy. A node that is refused exits.
     Refused(String),
-    /// The first order to every node. Only a ballot may come before it.
-    Welcome { job: Option<JobName>, spec: Box<JobSpec>, link: LinkSettings },
+    /// The first order to every node. Only a ballot may come before it. Senders get it again when the settings change,
+    /// and relays when their [numbering](crate::numbering) does.
+    Welcome { job: Option<JobName>, run: RunId, spec: Box<JobSpec>, link: LinkSettings },
     /// To workers and senders: the relays to connect to. Where none runs it lists the senders, to workers.
     Relays(Vec<RelayAddress>),
 

@@ -30,6 +30,7 @@ pub mod legacy;
 pub mod local;
 pub mod message;
 pub mod multicast;
+pub mod numbering;
 pub mod patch;
 pub mod peer;
 pub mod pool;

@@ -9,12 +9,13 @@
 //! Neither trusts the other. A block is used only once a sender has [checked its label](crate::voucher).
 
 use reshuffle_agreement::newtype;
-use reshuffle_plan::{JobId, SampleId};
+use reshuffle_plan::SampleId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     bounds,
     message::{DecodeError, Message, at_most, read_compact, write_compact},
+    numbering::NumberingId,
     version,
     voucher::Voucher,
 };
@@ -43,7 +44,9 @@ newtype! {
 pub enum ToPeer {
     /// The first message. It is welcomed once the owner has come to the same exchange. A hello with no
     /// exchange is for a refill: it is welcomed at once, and the caller's receipts and waivers free nothing.
-    Hello { job: JobId, exchange: Option<ExchangeId> },
+    /// It names the run by its [first numbering](crate::numbering::Numbering::first_id). Additions need not agree, since a
+    /// sender checks the labels.
+    Hello { run: NumberingId, exchange: Option<ExchangeId> },
     /// Asks for this stripe of each sample. Answered by `Blocks`, in the order of asking.
     Send {
         #[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")]

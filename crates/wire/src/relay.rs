@@ -2,7 +2,7 @@
 //! Under multicast and peers there is no relay, and workers exchange the same messages with each sender.
 
 use bytes::Bytes;
-use reshuffle_plan::{JobId, Membership, SampleId, SizeProfile};
+use reshuffle_plan::{Membership, SampleId, SizeProfile};
 use serde::{Deserialize, Serialize};
 
 pub use crate::address::{Address, AddressBook, Receivers, address_of, aliases};
@@ -14,6 +14,7 @@ use crate::{
         DecodeError, LENGTH_BYTES, Malformed, Message, at_most, encode_head, read_compact, write_compact,
     },
     multicast::Announcement,
+    numbering::NumberingId,
     repair::RepairRequest,
     version::{self, HEADER_MARK},
     voucher::{Claim, MAX_CLAIMS, Verdict, Voucher},
@@ -31,7 +32,7 @@ pub const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
 pub enum ToRelay {
     /// The first message on a link, and the only one with a version. It must stay the first variant, with
     /// `version` as its first field: that makes its first two bytes the usual [header](crate::version).
-    Hello { version: u8, job: JobId, caller: Caller },
+    Hello { version: u8, numbering: NumberingId, caller: Caller },
     /// From a sender. Its tail is one whole [`FromRelay::Frames`] message, to be passed on as it is.
     Burst(Envelope),
     /// From a sender: all the bursts for this fetch have gone before.
@@ -91,12 +92,12 @@ fn worker_name<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Stri
 }
 
 impl ToRelay {
-    pub fn hello_sender(job: JobId, incarnation: Incarnation) -> Self {
-        Self::Hello { version: version::NODES.version, job, caller: Caller::Sender { incarnation } }
+    pub fn hello_sender(numbering: NumberingId, incarnation: Incarnation) -> Self {
+        Self::Hello { version: version::NODES.version, numbering, caller: Caller::Sender { incarnation } }
     }
 
-    pub fn hello_worker(job: JobId, name: String, listed_by: Option<BallotNumber>) -> Self {
-        Self::Hello { version: version::NODES.version, job, caller: Caller::Worker { name, listed_by } }
+    pub fn hello_worker(numbering: NumberingId, name: String, listed_by: Option<BallotNumber>) -> Self {
+        Self::Hello { version: version::NODES.version, numbering, caller: Caller::Worker { name, listed_by } }
     }
 }
 

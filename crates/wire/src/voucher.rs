@@ -63,8 +63,7 @@ impl VoucherKey {
             hasher.update(&spec.id().0).update(manifest_digest).update(&ids.start.to_le_bytes());
             RangeKey { ids, key: hasher.update(source.as_bytes()).finalize().into() }
         };
-        let added_samples = spec.additions().iter().fold(0, |sum, it| it.samples.saturating_add(sum));
-        let mut end = spec.sizes.samples().saturating_sub(added_samples);
+        let mut end = spec.first_samples();
         let mut keys = vec![derive(0..end, &spec.corpus, "")];
         for (source, addition) in spec.grid.iter().flat_map(|grid| grid.added()) {
             let ids = end..end.saturating_add(addition.samples);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reshuffle_plan::{JobId, Label, Membership, SampleId};
+use reshuffle_plan::{Label, Membership, SampleId};
 use reshuffle_wire::{
     block::MAX_BLOCK_BYTES,
     frame::{BlockId, Incarnation, Sharding},
@@ -73,5 +73,5 @@ fn the_longest_honest_messages_are_read() {
     assert!(is_read(&FromRelay::LabelsChecked { number: 1, verdict: Some(verdict) }));
     let to = Receivers::These(vec![u32::MAX; Membership::MAX_WORKERS].into());
     assert!(is_read(&ToRelay::Burst(Envelope { to, purpose: Purpose::Stream, payload_bytes: 1 })));
-    assert!(is_read(&ToRelay::hello_worker(JobId([1; 16]), "w".repeat(128), None)));
+    assert!(is_read(&ToRelay::hello_worker(Default::default(), "w".repeat(128), None)));
 }

@@ -1,6 +1,6 @@
 //! What a reader makes of messages from other releases.
 
-use reshuffle_plan::{JobId, Stream};
+use reshuffle_plan::Stream;
 use reshuffle_wire::{
     control::{
         Directive, FromMaster, Goal, GoalId, GoalProgress, Order, RoleInfo, Term, ToMaster, WorkerReport,
@@ -134,15 +134,15 @@ fn another_version_is_recognised_whatever_follows_it() {
     }
     check(hello(), version::NODES);
     check(directive(), version::NODES);
-    check(ToRelay::hello_worker(JobId([1; 16]), "w0".into(), None), version::NODES);
-    check(ToRelay::hello_sender(JobId([1; 16]), Incarnation(7)), version::NODES);
+    check(ToRelay::hello_worker(Default::default(), "w0".into(), None), version::NODES);
+    check(ToRelay::hello_sender(Default::default(), Incarnation(7)), version::NODES);
     check(Request::Identify, version::TRAINERS);
     check(Response::Waiting(Default::default()), version::TRAINERS);
 }
 
 #[test]
 fn a_hello_to_a_relay_cannot_hide_its_version_behind_a_padded_tag() {
-    let body = body_of(&ToRelay::hello_sender(JobId([1; 16]), Incarnation(7)));
+    let body = body_of(&ToRelay::hello_sender(Default::default(), Incarnation(7)));
     let padded = [&[0x80, 0, version::NODES.version + 1], &body[HEADER_BYTES..]].concat();
     assert_eq!(message::decode::<ToRelay>(&padded), Err(Malformed("hello").into()));
 }

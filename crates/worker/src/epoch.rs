@@ -14,6 +14,7 @@ use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{
     control::{BallotNumber, Directive, EarlyStart, Goal, GoalId, JobState, Release},
     local::{Lease, NO_LEASE, RestHeader},
+    numbering::Numbering,
     peer::ExchangeId,
     record::JobRecord,
 };
@@ -37,6 +38,7 @@ pub struct EpochState {
     disk: DiskLimit,
     memory: Memory,
     pub spec: JobSpec,
+    pub numbering: Numbering,
     pub job: JobState,
     /// The number of the record that the roster and the release are from.
     pub record_number: BallotNumber,
@@ -127,6 +129,7 @@ impl EpochState {
             memory,
             in_hand: InHand::Unknown { oldest_serial: 0 },
             has_skipped_releases: false,
+            numbering: Numbering::of(record.run, &decided.spec),
             spec: decided.spec,
             job: JobState::new(decided.roster, decided.release),
             record_number: record.number,
@@ -393,7 +396,7 @@ impl EpochState {
     /// `must_plan_anew` asks for a new plan even if the target is the same.
     pub fn take_directive(&mut self, record: Option<JobRecord>, directive: &Directive, must_plan_anew: bool) {
         let (coming, goal, known) = (directive.coming(), directive.goal, self.job.release.clone());
-        if let Some(JobRecord { number, payload, .. }) = record {
+        if let Some(JobRecord { run, number, payload, .. }) = record {
             // What an earlier launch released may be no part of this one's history.
             if payload.roster.launch != self.job.roster.launch {
                 self.job.set_release(None);
@@ -406,7 +409,7 @@ impl EpochState {
             {
                 self.target = None;
             }
-            self.spec = payload.spec;
+            (self.numbering, self.spec) = (Numbering::of(run, &payload.spec), payload.spec);
             (self.job.roster, self.record_number) = (payload.roster, number);
             self.job.set_release(payload.release);
         }
@@ -599,6 +602,10 @@ impl EpochState {
     }
 
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
+        // Blocks that wait may have come before the ids of added samples went to others.
+        if cache.policy.follow_the_additions(&self.spec) {
+            cache.pipeline.drop_undecoded_blocks();
+        }
         cache.policy.follow_the_corpus(&self.spec, self.readable().map(|release| release.serial));
         let training_order = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;

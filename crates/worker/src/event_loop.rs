@@ -58,6 +58,8 @@ pub struct Worker {
     master: MasterLink,
     /// Known from the worker's record, or else from a master's first proposal or its welcome.
     spec: Option<JobSpec>,
+    /// `spec` is from the worker's record, and so says what the ids on its disk mean.
+    is_spec_saved: bool,
     /// Known from the worker's record, or else from a master's first directive.
     pub(super) state: Option<EpochState>,
     pub(super) storage: Storage,
@@ -125,6 +127,7 @@ impl Worker {
             seat: seat_of(folder_secret, identity.incarnation),
             master: MasterLink::new(identity, config.job, masters, term),
             spec: state.as_ref().map(|state| state.spec.clone()),
+            is_spec_saved: state.is_some(),
             state,
             storage: Storage::UNTRIED,
             turning: None,
@@ -318,7 +321,7 @@ impl Worker {
                     // The disk may be right and the master wrong, so the worker keeps the one and leaves the other.
                     Err(error @ OpenError::OtherJob) => {
                         (self.spec, self.state, self.storage) = (None, None, Storage::UNTRIED);
-                        (self.record, self.course) = Default::default();
+                        (self.record, self.course, self.is_spec_saved) = Default::default();
                         self.master.disown_job(now, error.to_string(), out);
                     }
                     Err(error) => out.fail(error),
@@ -405,7 +408,8 @@ impl Machine for Worker {
         if let Some(put_off) = &mut self.turning {
             return put_off.push(Event::PeerMessage(link, body));
         }
-        self.server.receive(now, link, &body, self.spec.as_ref(), self.storage.cache_mut(), out);
+        let run = self.state.as_ref().map(|state| state.numbering.first_id());
+        self.server.receive(now, link, &body, run, self.storage.cache_mut(), out);
     }
 
     fn preparer(&self, link: LinkId) -> Option<Prepare> {

@@ -1,6 +1,6 @@
 //! Handing a worker's disk on to a new job on the same corpus. Between peers, its first epoch is then an exchange.
 
-use reshuffle_plan::{JobId, JobSpec};
+use reshuffle_plan::{JobId, JobSpec, VALIDATION_IDS_WITH_READERS};
 use reshuffle_store::{Disk, OpenError, Store};
 use reshuffle_wire::control::Release;
 use serde::{Deserialize, Serialize};
@@ -16,20 +16,17 @@ pub struct Heritage {
     pub release: Release,
 }
 
-/// Gives the samples of a worker that does not run to `job`, whose manifest has the digest `corpus`. All else that the
-/// worker knew is deleted. Returns false, and changes nothing, unless they are samples of that corpus.
+/// Gives the samples of a worker that does not run to `job`, whose manifest has the digest `corpus`, as far as their ids
+/// mean the same in any job. All else that the worker knew is deleted. Returns false, and changes nothing, unless they are samples of that corpus.
 pub fn bequeath(disk: &dyn Disk, job: JobId, corpus: [u8; 32]) -> Result<bool, OpenError> {
-    let heritage = heritage_on(disk)?.filter(|heritage| heritage.spec.corpus == corpus);
-    if heritage.is_none() {
+    let Some(heritage) = heritage_on(disk)?.filter(|heritage| heritage.spec.corpus == corpus) else {
         return Ok(false);
-    }
-    let has_lost_additions = heritage.as_ref().is_some_and(|it| !it.spec.additions().is_empty());
-    Store::give_to(
-        disk,
-        job,
-        WorkerRecord { heritage, has_lost_additions, ..WorkerRecord::default() }.encode(),
-    )
-    .map(|()| true)
+    };
+    // These ids are the validation split's in a job without readers, and in one with readers those of whatever it adds.
+    let ambiguous = heritage.spec.first_samples()..VALIDATION_IDS_WITH_READERS;
+    let record = WorkerRecord { heritage: Some(heritage), ..WorkerRecord::default() };
+    Store::give_to(disk, job, record.encode(), |it| !ambiguous.contains(&it.greatest_sample().0))?;
+    Ok(true)
 }
 
 /// The settings of the job whose samples [`bequeath`] would hand on, if it can.

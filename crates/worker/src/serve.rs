@@ -10,11 +10,12 @@ use std::{
 };
 
 use reshuffle_node::{LinkId, Outbox, Time, listener::Listener, machine::ms, pacer::Pacer};
-use reshuffle_plan::{JobSpec, SampleId};
+use reshuffle_plan::SampleId;
 use reshuffle_store::tasks::LabelTask;
 use reshuffle_wire::{
     block::MAX_PAYLOAD_BYTES,
     message::{self, DecodeError, Malformed},
+    numbering::NumberingId,
     peer::{ExchangeId, FromPeer, MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, PeerSettings, ToPeer},
     pool::Pool,
 };
@@ -94,19 +95,19 @@ impl PeerServer {
         self.listener.as_mut().filter(|listener| listener.is(link))
     }
 
-    /// Takes a message from a caller, which must belong to `job`.
+    /// Takes a message from a caller, which must belong to this `run`.
     pub fn receive(
         &mut self,
         now: Time,
         link: LinkId,
         body: &[u8],
-        job: Option<&JobSpec>,
+        run: Option<NumberingId>,
         cache: Option<&mut SampleCache>,
         out: &mut Outbox,
     ) {
         let heard = message::decode(body).and_then(|message| match message {
-            ToPeer::Hello { job: theirs, exchange }
-                if Some(theirs) == job.map(JobSpec::id) && !self.callers.contains_key(&link) =>
+            ToPeer::Hello { run: theirs, exchange }
+                if Some(theirs) == run && !self.callers.contains_key(&link) =>
             {
                 self.admit(now, link, exchange, out);
                 Ok(())

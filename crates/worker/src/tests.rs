@@ -21,6 +21,7 @@ use reshuffle_wire::{
     frame::Incarnation,
     local::{Holding, Lease, LocalRank, Refusal, Request, Response},
     message::{self, LENGTH_BYTES, Message},
+    numbering::Numbering,
     patch::Patch,
     record::{Decisions, JobRecord, seat_of},
     relay::{FromRelay, ToRelay},
@@ -176,6 +177,7 @@ impl Stage {
     fn welcome(&mut self) {
         self.order(Order::Welcome {
             job: None,
+            run: self.record.run,
             spec: Box::new(self.record.payload.spec.clone()),
             link: Default::default(),
         });
@@ -845,7 +847,11 @@ fn a_worker_tells_relays_the_last_ballot_that_listed_its_process() {
     let before_the_successors = ballot(stage.record.number.count - 1);
     assert_eq!(
         message::decode(hello),
-        Ok(ToRelay::hello_worker(spec().id(), "w0".into(), Some(before_the_successors)))
+        Ok(ToRelay::hello_worker(
+            Numbering::of(stage.record.run, &spec()).id(),
+            "w0".into(),
+            Some(before_the_successors)
+        ))
     );
 }
 

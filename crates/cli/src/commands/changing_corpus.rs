@@ -1,7 +1,8 @@
 //! A sender's corpus as its job changes it. One thread opens the sources that are added, and another erases the staged
-//! copies of samples that are dropped.
+//! copies of samples that are dropped. Changes only add up here: a sender whose job loses one starts afresh.
 
 use std::{
+    cell::RefCell,
     path::PathBuf,
     sync::{
         Arc, RwLock,
@@ -14,7 +15,7 @@ use std::{
 use anyhow::Result;
 use reshuffle_corpus::{Joined, Member, Sharing};
 use reshuffle_plan::{JobSpec, Label, SampleId, VALIDATION_IDS_WITH_READERS};
-use reshuffle_program::{corpus::CorpusSpec, eraser, job_corpus::JobManifests};
+use reshuffle_program::{corpus::CorpusSpec, eraser, host, job_corpus::JobManifests};
 use reshuffle_samples::{
     Corpus, Demand, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus, open_by_label,
 };
@@ -98,7 +99,13 @@ impl ChangingCorpus {
         let span = tracing::Span::current();
         reshuffle_threads::spawn(move || span.in_scope(|| follower.run(&goals)));
         let corpus = shared.clone();
+        let last_welcome = RefCell::new(None);
         let on_goal = move |spec: &JobSpec, serial: Option<u64>| {
+            if serial.is_none()
+                && last_welcome.replace(Some(spec.clone())).is_some_and(|last| spec.lacks_a_change_of(&last))
+            {
+                start_afresh();
+            }
             if spec.has_changed_corpus() || corpus.has_changed.load(Ordering::Acquire) {
                 corpus.has_changed.store(true, Ordering::Release);
                 if serial.is_some() {
@@ -236,6 +243,14 @@ impl RemoteCorpus for ChangingCorpus {
             }
         }
     }
+}
+
+/// For a job that has lost a change. Its ids then mean other samples than those in this process's open sources, lists of
+/// erased samples and unsent blocks.
+fn start_afresh() -> ! {
+    tracing::warn!("the job has lost a change of its corpus, so this sender starts afresh");
+    tracing::error!("cannot start afresh: {}; restart this sender", host::restart());
+    host::exit(1)
 }
 
 struct Follower {

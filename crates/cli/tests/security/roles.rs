@@ -72,7 +72,7 @@ fn a_long_message_of_a_role_that_has_none_is_refused_without_being_decoded() {
 fn a_relay_or_a_sender_takes_no_worker_whose_name_is_none() {
     for transport in ["relay", "peers"] {
         let job = Job::over(transport);
-        let (address, id) = (job.address_listed_to(Role::Worker), job.status().spec.unwrap().id());
+        let (address, id) = (job.address_listed_to(Role::Worker), job.numbering());
         let hello = |name: String| ToRelay::hello_worker(id, name, None);
         job.attach(Role::Worker, &address, &hello("w".repeat(128)));
         let mut link = job.dial(insider(Role::Worker), &address);
@@ -106,7 +106,7 @@ fn only_an_operator_changes_the_membership() {
 #[test]
 fn only_a_worker_is_sent_samples() {
     let job = Job::start();
-    let (relay, id) = (job.relay(), job.status().spec.unwrap().id());
+    let (relay, id) = (job.relay(), job.numbering());
     let hello = ToRelay::hello_worker(id, "guest".into(), None);
     job.read_a_sample(&relay, &hello);
     for role in all_but(&[Role::Worker]) {
@@ -120,7 +120,7 @@ fn only_a_worker_is_sent_samples() {
 fn only_a_worker_is_given_the_key_to_the_datagrams() {
     let job = Job::over("multicast");
     let sender = job.address_listed_to(Role::Worker);
-    let hello = ToRelay::hello_worker(job.status().spec.unwrap().id(), "guest".into(), None);
+    let hello = ToRelay::hello_worker(job.numbering(), "guest".into(), None);
     let answer = job.dial(insider(Role::Worker), &sender).say(&hello).bodies().next().unwrap();
     assert!(matches!(message::decode(&answer), Ok(FromRelay::Key { .. })));
     for role in all_but(&[Role::Worker]) {
@@ -139,7 +139,7 @@ fn only_a_worker_may_call_a_worker_and_never_as_its_trainer() {
     let peers =
         guest.orders().find_map(|order| if let Order::Peers(peers) = order { Some(peers) } else { None });
     let (_, worker) = &peers.unwrap()[0];
-    let hello = ToPeer::Hello { job: job.status().spec.unwrap().id(), exchange: Some(ExchangeId(0)) };
+    let hello = ToPeer::Hello { run: job.numbering(), exchange: Some(ExchangeId(0)) };
     for role in all_but(&[Role::Worker]) {
         assert_refused(job.dial(insider(role), worker).say(&hello), role, "act as a worker");
     }
@@ -159,7 +159,7 @@ fn only_a_worker_may_call_a_worker_and_never_as_its_trainer() {
 #[test]
 fn a_relay_passes_on_only_a_senders_frames() {
     let job = Job::start();
-    let (relay, id) = (job.relay(), job.status().spec.unwrap().id());
+    let (relay, id) = (job.relay(), job.numbering());
     let as_worker = |name: &str| ToRelay::hello_worker(id, name.into(), None);
     let as_sender = ToRelay::hello_sender(id, Incarnation(1));
     let mut victim = job.attach(Role::Worker, &relay, &as_worker("victim"));

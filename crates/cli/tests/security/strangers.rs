@@ -59,8 +59,7 @@ fn a_stranger_cannot_change_the_membership() {
 #[test]
 fn a_stranger_cannot_read_samples() {
     let job = Job::start();
-    let (relay, hello) =
-        (job.relay(), ToRelay::hello_worker(job.status().spec.unwrap().id(), "guest".into(), None));
+    let (relay, hello) = (job.relay(), ToRelay::hello_worker(job.numbering(), "guest".into(), None));
     job.read_a_sample(&relay, &hello);
     for stranger in strangers(Role::Worker) {
         assert!(
@@ -73,7 +72,7 @@ fn a_stranger_cannot_read_samples() {
 #[test]
 fn a_stranger_cannot_inject_frames() {
     let job = Job::start();
-    let (relay, id) = (job.relay(), job.status().spec.unwrap().id());
+    let (relay, id) = (job.relay(), job.numbering());
     let mut victim = job.attach(Role::Worker, &relay, &ToRelay::hello_worker(id, "victim".into(), None));
     let hello = ToRelay::hello_sender(id, Incarnation(1));
     for stranger in strangers(Role::Sender) {

@@ -17,6 +17,7 @@ use reshuffle_wire::{
     control::{self, FromMaster, Order, ToMaster},
     frame::{BlockId, Frame, Incarnation, Sharding},
     message,
+    numbering::{Numbering, NumberingId},
     relay::{Envelope, FetchList, FromRelay, Purpose, Receivers, ToRelay, burst_head, frames_head},
     status::Status,
 };
@@ -185,6 +186,11 @@ impl Job {
             Some(Order::Status(status)) => *status,
             other => panic!("the master answered {other:?}"),
         }
+    }
+
+    pub fn numbering(&self) -> NumberingId {
+        let Status { run, spec, .. } = self.status();
+        Numbering::of(run.unwrap(), &spec.unwrap()).id()
     }
 
     pub fn join(&self, caller: Caller, role: control::RoleInfo) -> Link {

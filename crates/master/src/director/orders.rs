@@ -41,9 +41,9 @@ impl Director {
             }
         }
         for link in links {
-            let (job, spec) =
-                (self.job.as_ref().and_then(|job| job.name.clone()), Box::new((*self.spec()).clone()));
-            self.order(link, Order::Welcome { job, spec, link: self.log.link.clone() }, out);
+            let founded = self.job.as_ref().expect("only a job that has a record is directed");
+            let (job, run, spec) = (founded.name.clone(), founded.run, Box::new((*founded.spec).clone()));
+            self.order(link, Order::Welcome { job, run, spec, link: self.log.link.clone() }, out);
         }
     }
 

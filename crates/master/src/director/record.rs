@@ -7,6 +7,7 @@ use reshuffle_node::{Outbox, Time, names::some_of};
 use reshuffle_plan::{Itinerary, JobSpec, Membership};
 use reshuffle_wire::{
     control::{BallotNumber, Course, JobState, Release, Roster, RunId},
+    numbering::Numbering,
     record::{JobName, JobRecord},
     status::{EventKind, Inherited},
 };
@@ -20,7 +21,7 @@ use super::{
 pub struct Founded {
     pub name: Option<JobName>,
     pub spec: Arc<JobSpec>,
-    run: RunId,
+    pub run: RunId,
     pub number: BallotNumber,
     is_release_early: bool,
 }
@@ -35,10 +36,16 @@ impl Founded {
 impl Director {
     /// Goes on by a record that this master has committed. `by` says who has changed the members, if they differ.
     pub fn take_commit(&mut self, now: Time, record: &JobRecord, by: &str, is_release: bool) {
-        let (spec, old_spec) =
-            (&record.payload.spec, self.job.replace(Founded::of(record)).map(|it| it.spec));
+        let (spec, old) = (&record.payload.spec, self.job.replace(Founded::of(record)));
+        // Workers read the settings in the record, but senders and relays only in a welcome.
+        if old
+            .as_ref()
+            .is_some_and(|old| Numbering::of(old.run, &old.spec) != Numbering::of(record.run, spec))
+        {
+            self.nodes.values_mut().for_each(|node| node.told.welcome = false);
+        }
+        let old_spec = old.map(|it| it.spec);
         if old_spec.as_ref().is_some_and(|old| **old != *spec) {
-            // Workers read the settings in the record, but senders only in a welcome.
             let senders = self.nodes.values_mut().filter(|node| matches!(node.kind, NodeKind::Sender(_)));
             senders.for_each(|sender| sender.told.welcome = false);
             self.log.note_as(

@@ -288,6 +288,12 @@ impl JobSpec {
         self.additions_shared_with(other) < self.additions().len().min(other.additions().len())
     }
 
+    /// Whether another copy of the job's settings has an addition or a drop that this one lacks.
+    pub fn lacks_a_change_of(&self, other: &Self) -> bool {
+        self.additions_shared_with(other) < other.additions().len()
+            || self.clone().with_drops_of(other, 0) != *self
+    }
+
     /// How many of their first additions are of the same samples, wherever those were read.
     pub fn additions_shared_with(&self, other: &Self) -> usize {
         let [own, theirs] = [self, other].map(|it| {

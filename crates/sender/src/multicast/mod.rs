@@ -38,7 +38,6 @@ use reshuffle_multicast::{
     groups::{EVERYBODY, Groups},
 };
 use reshuffle_node::{LinkId, Memory, MulticastSocket, Outbox, Time, fan_out::Workers};
-use reshuffle_plan::{JobId, JobSpec};
 use reshuffle_wire::{
     control::{LinkSettings, Order, ToMaster},
     frame::{BlockId, Incarnation},
@@ -47,6 +46,7 @@ use reshuffle_wire::{
         Announcement, BLOCKS_TAKING_TURNS, MIN_MTU, MulticastSettings, SocketReport, connection_wire_bytes,
         datagram_wire_bytes,
     },
+    numbering::Numbering,
     relay::{FromRelay, Purpose, Receivers},
 };
 
@@ -111,7 +111,6 @@ struct Open {
 
 impl MulticastTransport {
     pub fn new(
-        job: JobId,
         incarnation: Incarnation,
         settings: MulticastSettings,
         memory: Memory,
@@ -127,7 +126,7 @@ impl MulticastTransport {
             settings,
             socket_link,
             open: None,
-            links: WorkerLinks::new(job, Workers::new(0, memory)),
+            links: WorkerLinks::new(Workers::new(0, memory)),
             announcer: Announcer::default(),
             queue: LinkQueue::default(),
             departures: Departures::new(socket_link),
@@ -372,6 +371,12 @@ impl Transport for MulticastTransport {
         self.links.counters.forget_reports();
     }
 
+    fn follow_numbering(&mut self, now: Time, numbering: &Numbering, out: &mut Outbox) {
+        for link in self.links.follow_numbering(numbering) {
+            self.hang_up(now, link, out);
+        }
+    }
+
     fn obey(&mut self, order: Order, _: &mut Outbox) {
         if let Order::RelayAssignment(assignment) = order {
             self.rate.set_cap(assignment.bits_per_second);
@@ -424,7 +429,7 @@ impl Transport for MulticastTransport {
         }
     }
 
-    fn poll(&mut self, now: Time, _: &JobSpec, out: &mut Outbox) {
+    fn poll(&mut self, now: Time, out: &mut Outbox) {
         self.rate.adjust(now);
         let senders = self.links.assignment.map_or(1, |it| it.relays);
         self.announcer.set_link(self.rate.bits_per_second(), self.links.workers.len(), senders);

@@ -46,6 +46,7 @@ impl Worker {
         let Some(spec) = &self.spec else { return };
         let task = |read_errors| OpenTask {
             spec: spec.clone(),
+            is_spec_saved: self.is_spec_saved,
             worker: self.name.clone(),
             fresh_identity: self.fresh_store_identity,
             read_errors,
@@ -136,9 +137,10 @@ impl Worker {
 
     /// Keeps up the links that bring samples, and serves other workers.
     fn tend_links(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
-        let (spec, state, cache) = (self.spec.as_ref()?, self.state.as_ref()?, self.storage.cache_mut()?);
-        self.receiver.peers.follow(now, || spec.id(), state.exchange(), cache, out);
-        let hello = || ToRelay::hello_worker(spec.id(), self.name.clone(), self.listed_by);
+        let (state, cache) = (self.state.as_ref()?, self.storage.cache_mut()?);
+        self.receiver.peers.follow(now, state.numbering.first_id(), state.exchange(), cache, out);
+        self.receiver.upstream.follow_numbering(state.numbering.id(), out);
+        let hello = |numbering| ToRelay::hello_worker(numbering, self.name.clone(), self.listed_by);
         self.demands.unrepaired_bytes = self.receiver.poll_upstream(now, hello, cache, out);
         let vouchers = &mut self.receiver.upstream.vouchers;
         self.server.poll(now, state.exchange_id(), cache, vouchers, &mut self.pool, out)

@@ -17,7 +17,7 @@ use crate::sample_table::Positions;
 
 impl Receiver {
     pub(super) fn turn(&mut self, now: Time, rig: &mut Rig, out: &mut Outbox) {
-        self.poll_upstream(now, || ToRelay::Ping, &rig.cache, out);
+        self.poll_upstream(now, |_| ToRelay::Ping, &rig.cache, out);
         self.poll(now, Reading::default(), &mut rig.cache, out);
     }
 
@@ -45,7 +45,7 @@ impl Receiver {
 
     fn fetches_while(&mut self, reading: Reading, now: Time, rig: &mut Rig) -> Vec<(u64, FetchList)> {
         let mut out = Outbox::default();
-        self.poll_upstream(now, || ToRelay::Ping, &rig.cache, &mut out);
+        self.poll_upstream(now, |_| ToRelay::Ping, &rig.cache, &mut out);
         self.poll(now, reading, &mut rig.cache, &mut out);
         let fetch = |action: &Action| match action {
             Action::Send { head, .. } => match message::decode(&head[LENGTH_BYTES..]) {
@@ -414,7 +414,7 @@ fn labels_that_one_sender_does_not_check_are_shown_to_another() {
         .map(Incarnation)
         .map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
     senders.set_relays(Time::ZERO, listed.collect(), out);
-    senders.poll(Time::ZERO, || ToRelay::Ping, out);
+    senders.poll(Time::ZERO, |_| ToRelay::Ping, out);
     let mut tell = |senders: &mut Upstream, link, answer: FromRelay| {
         let body = &message::encode(&answer)[LENGTH_BYTES..];
         senders.receive(Time::ZERO, link, body.to_vec().into(), &mut rig.cache, &mut Outbox::default());
@@ -441,7 +441,7 @@ fn workers_whose_first_fetches_go_in_step_spread_them_over_the_relays() {
             .map(Incarnation)
             .map(|incarnation| RelayAddress { address: format!("r{incarnation}"), incarnation });
         relays.set_relays(Time::ZERO, listed.collect(), out);
-        relays.poll(Time::ZERO, || ToRelay::Ping, out);
+        relays.poll(Time::ZERO, |_| ToRelay::Ping, out);
         for link in [1, 2] {
             let body = &message::encode(&FromRelay::Probed { number: 0 })[LENGTH_BYTES..];
             relays.receive(Time::ZERO, LinkId(link), body.to_vec().into(), &mut rig.cache, out);
@@ -474,12 +474,12 @@ fn a_sender_that_ends_a_fetch_for_an_early_start_is_not_passed_over() {
             .map(|incarnation| RelayAddress { address: format!("s{incarnation}"), incarnation });
         senders.set_relays(Time::ZERO, listed.collect(), out);
         let mut hear = |senders: &mut Upstream, message: FromRelay, out: &mut Outbox| {
-            senders.poll(Time::ZERO, || ToRelay::Ping, out);
+            senders.poll(Time::ZERO, |_| ToRelay::Ping, out);
             for link in [1, 2] {
                 let body = &message::encode(&message)[LENGTH_BYTES..];
                 senders.receive(Time::ZERO, LinkId(link), body.to_vec().into(), &mut rig.cache, out);
             }
-            senders.poll(Time::ZERO, || ToRelay::Ping, out);
+            senders.poll(Time::ZERO, |_| ToRelay::Ping, out);
         };
         let fetch = |senders: &mut Upstream, out: &mut Outbox| {
             senders.fetch(

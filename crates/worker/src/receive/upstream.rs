@@ -25,6 +25,7 @@ use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, RelayAddress, TransportKind},
     frame::{BlockId, frames},
     message::{self, DecodeError, Malformed},
+    numbering::NumberingId,
     pool::Buffer,
     relay::{ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
     repair::Assembler,
@@ -191,6 +192,10 @@ impl Upstream {
         self.links.list_and_overhear(now, relays, out);
     }
 
+    pub fn follow_numbering(&mut self, numbering: NumberingId, out: &mut Outbox) {
+        self.links.follow_numbering(numbering, out);
+    }
+
     /// Hangs up on the senders that have lost datagrams to repair, since a request cannot be taken back otherwise.
     pub fn abandon_repairs(&mut self, now: Time, out: &mut Outbox) {
         let is_repairing =
@@ -290,7 +295,12 @@ impl Upstream {
     }
 
     /// Keeps the links up and asks for lost frames. Returns the fetches that have ended.
-    pub fn poll(&mut self, now: Time, hello: impl Fn() -> ToRelay, out: &mut Outbox) -> Vec<RequestId> {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        hello: impl Fn(NumberingId) -> ToRelay,
+        out: &mut Outbox,
+    ) -> Vec<RequestId> {
         if let Some(member) = &mut self.member {
             member.join_if_due(now, out);
         }

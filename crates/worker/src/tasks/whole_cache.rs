@@ -10,6 +10,8 @@ use crate::{cache::SampleCache, epoch::EpochState, receive::Vouchers};
 
 pub struct OpenTask {
     pub(crate) spec: JobSpec,
+    /// The settings are those that were saved with the store, and no master's.
+    pub(crate) is_spec_saved: bool,
     pub(crate) worker: String,
     pub(crate) fresh_identity: u64,
     pub(crate) read_errors: ReadErrors,
@@ -22,7 +24,7 @@ impl OpenTask {
         let store =
             Store::open_with(self.read_errors, disk, self.spec.id(), &self.worker, self.fresh_identity)?;
         let mut cache = SampleCache::new(store, self.spec.sizes.clone(), self.memory, self.trust_hashes_for);
-        cache.policy.look_for_unknown_additions(&self.spec);
+        cache.policy.look_for_unknown_additions(&self.spec, self.is_spec_saved);
         // Room checks begin only with a plan, and an eviction may need the figure before that.
         cache.reservation.note_room(cache.store().capacity_bytes(), disk.free_bytes(), disk.file_system());
         Ok(cache)

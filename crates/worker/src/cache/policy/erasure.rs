@@ -66,10 +66,11 @@ impl Erasure {
 }
 
 impl Policy {
-    /// For a store that has just been opened, and the settings of the record that was saved with it.
-    pub fn look_for_unknown_additions(&mut self, spec: &JobSpec) {
+    /// For a store that has just been opened. Only settings that were saved with it tell which additions it has.
+    pub fn look_for_unknown_additions(&mut self, spec: &JobSpec, is_spec_saved: bool) {
+        let known_samples = if is_spec_saved { spec.sizes.samples() } else { spec.first_samples() };
         self.erasure.had_unknown_additions =
-            spec.grid.is_some() && records_beyond(spec.sizes.samples(), &self.store).next().is_some();
+            spec.grid.is_some() && records_beyond(known_samples, &self.store).next().is_some();
     }
 
     /// Whether the disk had samples of an addition that its record lacked, as after a save that failed.
@@ -101,6 +102,20 @@ impl Policy {
             && self.store.size_of(sample).is_none()
     }
 
+    /// Before a new plan: removes the added samples whose ids may have gone to others. Returns whether there can be such.
+    pub fn follow_the_additions(&mut self, spec: &JobSpec) -> bool {
+        let (Some(grid), Some(trusted)) = (&spec.grid, &mut self.erasure.trusted_additions) else {
+            return false;
+        };
+        let have_changed = mem::replace(trusted, grid.additions.clone()) != grid.additions;
+        // Those of an addition that was overruled would take room that no plan allows for.
+        let trusted_samples = if have_changed { spec.first_samples() } else { spec.sizes.samples() };
+        let overruled = Vec::from_iter(records_beyond(trusted_samples, &self.store));
+        mark!("a worker drops the samples of an overruled addition", !overruled.is_empty());
+        self.lose(&overruled);
+        have_changed
+    }
+
     /// Before a new plan: learns the sizes of added samples, and removes those that the release which trainers read
     /// was made without. If there is none yet, it goes by the first.
     pub fn follow_the_corpus(&mut self, spec: &JobSpec, readable_serial: Option<u64>) {
@@ -109,19 +124,6 @@ impl Policy {
         self.erasure.known_removals = spec.removals().into();
         let spec = spec.as_of(readable_serial.unwrap_or(1));
         let Some(grid) = &spec.grid else { return };
-        // Those of an addition that was overruled would take room that no plan allows for.
-        let mut trusted_samples = spec.sizes.samples();
-        if let Some(trusted) = self.erasure.trusted_additions.as_mut().filter(|it| **it != grid.additions) {
-            trusted.clone_from(&grid.additions);
-            trusted_samples -= grid.added().map(|(source, _)| source.samples).sum::<u64>();
-        }
-        if self.erasure.trusted_additions.is_some() {
-            mark!(
-                "a worker drops the samples of an overruled addition",
-                records_beyond(trusted_samples, &self.store).next().is_some()
-            );
-            self.lose(&Vec::from_iter(records_beyond(trusted_samples, &self.store)));
-        }
         let dropped = grid.dropped().map(RecordId::from);
         let held = Vec::from_iter(dropped.filter(|&record| self.store.size_of(record).is_some()));
         self.lose(&held);

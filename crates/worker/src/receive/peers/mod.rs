@@ -29,10 +29,11 @@ use std::{
 
 use bytes::Bytes;
 use reshuffle_node::{Action, LinkId, Outbox, Time, machine::ms, pacer::Pacer};
-use reshuffle_plan::{JobId, Membership, SampleId, SizeProfile};
+use reshuffle_plan::{Membership, SampleId, SizeProfile};
 use reshuffle_wire::{
     access::Role,
     control::LinkSettings,
+    numbering::NumberingId,
     peer::{MAX_CALLERS, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, ToPeer},
 };
 use rustc_hash::FxHashSet;
@@ -93,7 +94,7 @@ pub struct PeerTransport {
 }
 
 struct Exchange {
-    job: JobId,
+    run: NumberingId,
     plan: Arc<ExchangePlan>,
     /// The owners that are not being visited, in their order.
     waiting: VecDeque<Owner>,
@@ -131,7 +132,7 @@ impl PeerTransport {
     pub fn follow(
         &mut self,
         now: Time,
-        job: impl FnOnce() -> JobId,
+        run: NumberingId,
         plan: Option<&Arc<ExchangePlan>>,
         cache: &mut SampleCache,
         out: &mut Outbox,
@@ -143,7 +144,7 @@ impl PeerTransport {
             self.returned.extend(old.refill.into_iter().flat_map(Refill::into_open_samples));
         }
         if let (None, Some(plan)) = (&self.exchange, plan) {
-            let exchange = self.exchange.insert(Exchange::new(now, job(), plan.clone(), cache));
+            let exchange = self.exchange.insert(Exchange::new(now, run, plan.clone(), cache));
             for owner in exchange.waiting.iter_mut().filter(|_| cache.plan().has_rounds()) {
                 if let Some(&at) = self.given_up_at.get(&owner.name) {
                     owner.recall_giving_up(now.saturating_sub(at));
@@ -425,7 +426,7 @@ impl PeerTransport {
 }
 
 impl Exchange {
-    fn new(now: Time, job: JobId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
+    fn new(now: Time, run: NumberingId, plan: Arc<ExchangePlan>, cache: &mut SampleCache) -> Self {
         let mut waiting = VecDeque::from_iter(plan.sources.iter().map(|source| Owner::new(source, cache)));
         // One thread at each end bounds a connection, so where owners are few, each is visited on several.
         while waiting.len() < OWNERS_AT_ONCE
@@ -436,7 +437,7 @@ impl Exchange {
         }
         let (visits, speeds, quarantine, lacked, given_up) = Default::default();
         Self {
-            job,
+            run,
             refill: plan.refill.clone().map(Refill::new),
             plan,
             waiting,
@@ -663,7 +664,7 @@ impl Exchange {
             Some(address) => {
                 let link = out.dial(Role::Worker, address);
                 let exchange = (!owner.is_holder).then_some(self.plan.id);
-                out.send(link, &ToPeer::Hello { job: self.job, exchange });
+                out.send(link, &ToPeer::Hello { run: self.run, exchange });
                 self.visits.insert(link, Visit::new(now, owner, link));
             }
             None => {

@@ -82,7 +82,7 @@ fn copy_despite(
     });
     taker.peers.pacer.bits_per_second = taker_cap;
     taker.peers.learn_addresses(plan.sources.iter().map(|it| (it.name.clone(), "address".into())).collect());
-    taker.peers.follow(Time::ZERO, || spec.id(), Some(&plan), &mut rig.cache, &mut asked);
+    taker.peers.follow(Time::ZERO, Default::default(), Some(&plan), &mut rig.cache, &mut asked);
 
     if let (Hindrance::IdleUntil(until), Some(cap)) = (hindrance, taker_cap) {
         taker.peers.pacer.charge(Time::ZERO, until.as_secs() * cap / 8);
@@ -114,7 +114,7 @@ fn copy_despite(
                     served.send(link, &FromPeer::Busy);
                 }
                 Action::Send { link, head, .. } => {
-                    server.receive(now, link, &head[LENGTH_BYTES..], Some(&spec), None, &mut served)
+                    server.receive(now, link, &head[LENGTH_BYTES..], Some(Default::default()), None, &mut served)
                 }
                 Action::Close(link) => server.closed(link),
                 _ => {}
@@ -235,7 +235,7 @@ fn a_lone_owner_is_visited_on_as_many_connections_as_its_bytes_are_worth() {
             samples: all.clone(),
         };
         let plan = plan_of_two(source);
-        let owners = Exchange::new(Time::ZERO, JobId([0; 16]), Arc::new(plan), &mut rig.cache).waiting;
+        let owners = Exchange::new(Time::ZERO, Default::default(), Arc::new(plan), &mut rig.cache).waiting;
         let mut asked = Vec::from_iter(owners.iter().flat_map(|owner| &owner.parts).map(|part| part.sample));
         asked.sort();
         assert_eq!((owners.len(), asked), (connections, all));
@@ -256,7 +256,7 @@ fn a_silent_owner_is_waited_for_in_one_round_and_not_in_each() {
         let plan = Arc::new(ExchangePlan { owners_may_lack: true, ..plan_of_two(source) });
         now += Time::from_secs(pause);
         let began_at = now;
-        taker.peers.follow(now, || JobId([0; 16]), Some(&plan), cache, out);
+        taker.peers.follow(now, Default::default(), Some(&plan), cache, out);
         while cache.plan().awaits(SampleId(0)) {
             now += STEP;
             taker.peers.poll(now, 0, cache, &mut taker.upstream, out);

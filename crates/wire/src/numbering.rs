@@ -1,0 +1,54 @@
+//! What the sample ids on a data link mean.
+//!
+//! Jobs on one corpus and seed share their [id](JobSpec::id), and the same ids go to whatever each of them adds. Labels
+//! cannot tell those samples apart, since a label comes from the same sender as its bytes. So two rules hold for
+//! every link to a relay or a sender:
+//!
+//! - The caller's hello names its numbering, and the callee's own must [include](Numbering::includes) that.
+//! - A caller hangs up when its numbering changes, and a callee when its new one does not include its last.
+//!
+//! So any two callers of one relay agree on all ids that both have.
+
+use reshuffle_agreement::RunId;
+use reshuffle_plan::JobSpec;
+use serde::{Deserialize, Serialize};
+
+/// A hash of a run and of the sources that it has added, in their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NumberingId([u8; 16]);
+
+/// The default includes none, and is that of a node which no master has told of a job.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Numbering {
+    /// As the run began, and after each addition.
+    ids: Vec<NumberingId>,
+}
+
+impl Numbering {
+    pub fn of(run: RunId, spec: &JobSpec) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("reshuffle numbering 1");
+        let id_of = |hasher: &blake3::Hasher| NumberingId(hasher.finalize().as_bytes().as_chunks().0[0]);
+        let mut ids = vec![id_of(hasher.update(&spec.id().0).update(&run.0.to_le_bytes()))];
+        // A source's name is part of its samples' keys.
+        for (source, addition) in spec.grid.iter().flat_map(|grid| grid.added()) {
+            ids.push(id_of(
+                hasher.update(&addition.digest).update(blake3::hash(source.name.as_bytes()).as_bytes()),
+            ));
+        }
+        Self { ids }
+    }
+
+    pub fn id(&self) -> NumberingId {
+        self.ids.last().copied().unwrap_or_default()
+    }
+
+    /// The id from before any addition, which all nodes of the run share.
+    pub fn first_id(&self) -> NumberingId {
+        self.ids.first().copied().unwrap_or_default()
+    }
+
+    /// Whether the other is of the same run, and has only samples that this one has under the same ids.
+    pub fn includes(&self, other: NumberingId) -> bool {
+        self.ids.contains(&other)
+    }
+}
