@@ -429,10 +429,13 @@ fn an_idle_sender_keeps_its_link_while_the_relays_share_moves() {
                 relay.receive(now, SENDER, head.slice(LENGTH_BYTES..), out);
             }
         }
-        relay.obey(Order::RelayAssignment(RelayAssignment {
-            bits_per_second: Some(80_000_000 + step),
-            ..ASSIGNMENT
-        }), &mut Outbox::default());
+        relay.obey(
+            Order::RelayAssignment(RelayAssignment {
+                bits_per_second: Some(80_000_000 + step),
+                ..ASSIGNMENT
+            }),
+            &mut Outbox::default(),
+        );
         relay.poll(now, out);
         if out.actions.drain(..).any(|action| matches!(action, Action::Send { link: SENDER, .. })) {
             links.heard(now, SENDER).unwrap();

@@ -24,7 +24,7 @@ use reshuffle_wire::{
     block::Block,
     control::{
         BallotNumber, EarlyStart, FromMaster, Goal, GoalId, LinkSettings, Loss, Order, RelayAddress,
-        RelayAssignment, Term, ToMaster,
+        RelayAssignment, RunId, Term, ToMaster,
     },
     frame::{BlockId, Incarnation, frames},
     message::{self, LENGTH_BYTES, Message},
@@ -421,6 +421,20 @@ fn a_replaced_worker_does_not_take_its_name_back() {
     rig.tell(replaced, &hello(7));
     let is_closed = |link| rig.out.actions.contains(&Action::Close(link));
     assert_eq!([successor, replaced].map(is_closed), [false, true]);
+}
+
+#[test]
+fn a_sender_serves_only_workers_of_the_run_that_it_was_last_welcomed_to() {
+    let ((mut rig, hello), links) = (called_by_workers(), [LinkId(98), LinkId(99)]);
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES)).into();
+    let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
+    let closed = |rig: &Rig| links.map(|link| rig.out.actions.contains(&Action::Close(link)));
+    rig.tell(links[0], &hello(1));
+    assert_eq!(closed(&rig), [false, false]);
+    let order = Order::Welcome { job: None, run: RunId(2), spec, link };
+    rig.tell(MASTER, &FromMaster { term: Term(1), order });
+    rig.tell(links[1], &hello(1));
+    assert_eq!(closed(&rig), [true, true]);
 }
 
 #[test]

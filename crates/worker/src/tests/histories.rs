@@ -1,5 +1,7 @@
 //! Slices whose release the job has left behind, or has made again in another history.
 
+use reshuffle_plan::grid::{Addition, Weight};
+
 use super::*;
 
 const LOADER: LinkId = LinkId(1001);
@@ -86,5 +88,25 @@ fn a_worker_says_so_if_its_released_slice_exceeds_its_disk_though_the_coming_one
         stage.ask_for(7);
         stage.wait(1000);
         assert_eq!(stage.last_report().is_blocked, is_blocked);
+    }
+}
+
+#[test]
+fn a_worker_greets_its_relays_again_when_its_ids_come_to_mean_other_samples() {
+    let mut stage = releasing_epoch_7_of(without(&[]));
+    stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }]));
+    for digest in [1, 2] {
+        let (flags, extends, read_as) = Default::default();
+        let addition = Addition { digest: [digest; 32], samples: 1, flags, extends, read_as };
+        let (name, weight, sizes) = ("news".into(), Weight::ONE, SizeProfile::of(1, |_| 1));
+        let change = CorpusChange::Add { name, weight, sizes, addition, sources_before: 1, not_before: 8 };
+        stage.record.payload.spec = without(&[]).changed(&change, None).unwrap();
+        let (earlier, roster) = (stage.last_dialled(Role::Relay), stage.record.payload.roster.clone());
+        stage.say(earlier, &FromRelay::Probed { number: 0 });
+        stage.direct(Some(roster.at_version(u64::from(digest) + 1)), None, to_epoch_8());
+        assert!(stage.out.actions.contains(&Action::Close(earlier)));
+        let hello = stage.sent_on(stage.last_dialled(Role::Relay)).next().unwrap();
+        let numbering = Numbering::of(stage.record.run, &stage.record.payload.spec).id();
+        assert_eq!(message::decode(hello), Ok(ToRelay::hello_worker(numbering, "w0".into(), None)));
     }
 }

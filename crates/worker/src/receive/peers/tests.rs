@@ -113,9 +113,14 @@ fn copy_despite(
                 {
                     served.send(link, &FromPeer::Busy);
                 }
-                Action::Send { link, head, .. } => {
-                    server.receive(now, link, &head[LENGTH_BYTES..], Some(Default::default()), None, &mut served)
-                }
+                Action::Send { link, head, .. } => server.receive(
+                    now,
+                    link,
+                    &head[LENGTH_BYTES..],
+                    Some(Default::default()),
+                    None,
+                    &mut served,
+                ),
                 Action::Close(link) => server.closed(link),
                 _ => {}
             }
