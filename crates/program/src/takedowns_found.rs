@@ -2,13 +2,14 @@
 //! pass once, and notes the ids in a file `MANIFEST.found-HASH`. A note that is missing or damaged costs only time.
 
 use anyhow::Result;
-use reshuffle_corpus::{CorpusError, Manifest, Takedown, TakenSamples};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, set_aside_extension};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     change_files::{decode, encode},
     job_corpus::added_extension,
     pinning::ManifestPlace,
+    side_files::FOUND,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -44,7 +45,7 @@ pub fn note_all(takedowns: &[&Takedown], whole: &Manifest, home: &ManifestPlace)
 
 /// Where `reshuffle index` keeps the manifest with this digest, once it has replaced it.
 pub fn place_of_former(home: &ManifestPlace, digest: [u8; 32]) -> ManifestPlace {
-    home.beside(&blake3::Hash::from(digest).to_hex()[..16])
+    home.beside(&set_aside_extension(digest))
 }
 
 fn search(
@@ -72,7 +73,7 @@ fn at_hand(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Optio
         return Some(TakenSamples { samples: samples.clone(), ..TakenSamples::default() });
     }
     let name = name_of(takedown, whole);
-    let note: Note = decode(&home.beside(&name).read().ok()??)?;
+    let note: Note = decode(&home.read_beside(&name, Patience::Reports).ok()??)?;
     (note.name == name).then_some(note.found)
 }
 
@@ -80,5 +81,5 @@ fn name_of(takedown: &Takedown, whole: &Manifest) -> String {
     // The notes of 0.5.0 have other names, since it missed some samples.
     let mut hasher = blake3::Hasher::new_derive_key("reshuffle found 2");
     hasher.update(&whole.digest()).update(&takedown.made_on()).update(takedown.marks_as_text().as_bytes());
-    format!("found-{:.32}", hasher.finalize().to_hex())
+    format!("{FOUND}{:.32}", hasher.finalize().to_hex())
 }
