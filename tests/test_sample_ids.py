@@ -4,7 +4,7 @@ import json
 import random
 import signal
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from pathlib import Path
@@ -38,10 +38,9 @@ class Site:
         self.first = write(nodes.folder / "corpus", 40)
         self.added = {name: write(nodes.folder / name, 200, f"{name}/") for name in ("old", "new")}
 
-    def start_sender(self, name: str, job: str, *flags: object) -> None:
-        self.nodes.start(
-            "sender", name, "--master", self.nodes.address, "--corpus", "corpus", "--job", job, *flags
-        )
+    def start_sender(self, name: str, job: str) -> None:
+        flags = ["--master", self.nodes.address, "--corpus", "corpus", "--job", job]
+        self.nodes.start("sender", name, *flags, XDG_CACHE_HOME=self.nodes.folder / f"cache-of-{name}")
 
     def start_worker(self, job: str) -> None:
         self.nodes.start("worker", "w0", "--master", self.nodes.address, "--dir", "w0", "--job", job)
@@ -63,6 +62,14 @@ class Site:
         self.change("add", f"{name}={self.nodes.folder / name}")
         return self.first | self.added[name]
 
+    def assert_whole_after(self, remedy: Callable[[], object], corpus: dict[str, bytes]) -> None:
+        """Until the remedy, which comes two seconds into the epoch, only wrong samples are to be had."""
+        with ThreadPoolExecutor() as pool:
+            reading = pool.submit(lambda: assert_whole(self.nodes.epoch(0), corpus))
+            wait([reading], timeout=2)
+            remedy()
+            reading.result()
+
 
 @pytest.fixture
 def jobs(tmp_path: Path) -> Iterator[Site]:
@@ -83,11 +90,7 @@ def test_a_sender_of_an_earlier_job_answers_no_fetch_of_the_next(jobs: Site) -> 
     jobs.nodes.stop("s0")
     jobs.nodes.stop("w0", wiped=True)
     jobs.start_worker("second")
-    with ThreadPoolExecutor() as pool:
-        reading = pool.submit(lambda: assert_whole(jobs.nodes.epoch(0), corpus))
-        wait([reading], timeout=2)
-        jobs.start_sender("s0", "second")
-        reading.result()
+    jobs.assert_whole_after(lambda: jobs.start_sender("s0", "second"), corpus)
 
 
 @pytest.mark.parametrize("lost", ["addition", "drop"])
@@ -102,8 +105,9 @@ def test_a_sender_forgets_a_change_that_its_job_has_lost(jobs: Site, tmp_path: P
     jobs.nodes.processes["s0"].send_signal(signal.SIGSTOP)
     jobs.found("ours", "peers")
     corpus = jobs.add("new")
+    away = (tmp_path / "new").rename(tmp_path / "away")
     jobs.nodes.processes["s0"].send_signal(signal.SIGCONT)
-    assert_whole(jobs.nodes.epoch(0), corpus)
+    jobs.assert_whole_after(lambda: away.rename(tmp_path / "new"), corpus)
 
 
 def test_a_worker_that_has_lost_its_record_trusts_no_added_sample(jobs: Site, tmp_path: Path) -> None:

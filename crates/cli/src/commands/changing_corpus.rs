@@ -249,7 +249,7 @@ impl RemoteCorpus for ChangingCorpus {
 /// erased samples and unsent blocks.
 fn start_afresh() -> ! {
     tracing::warn!("the job has lost a change of its corpus, so this sender starts afresh");
-    tracing::error!("cannot start afresh: {}; restart this sender", host::restart());
+    tracing::error!("cannot start afresh: {}; restart this sender", host::restart(&[]));
     host::exit(1)
 }
 
