@@ -24,10 +24,11 @@ use reshuffle_wire::{
     block::Block,
     control::{
         BallotNumber, EarlyStart, FromMaster, Goal, GoalId, LinkSettings, Loss, Order, RelayAddress,
-        RelayAssignment, Term, ToMaster,
+        RelayAssignment, RunId, Term, ToMaster,
     },
     frame::{BlockId, Incarnation, frames},
     message::{self, LENGTH_BYTES, Message},
+    numbering::Numbering,
     pool::Pool,
     relay::{FetchList, FromRelay, Purpose, ToRelay},
     repair::{Assembler, RepairRequest},
@@ -174,7 +175,9 @@ impl Rig {
         let spec = Box::new(JobSpec::of_sizes(SchemeKind::Ring, 2.0, sizes));
         let link = LinkSettings { loss: Loss { rate: 0.01, ..Loss::default() }, ..LinkSettings::default() };
         let relays = vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(2) }];
-        for order in [Order::Welcome { job: None, spec, link }, Order::Relays(relays)] {
+        for order in
+            [Order::Welcome { job: None, run: Default::default(), spec, link }, Order::Relays(relays)]
+        {
             rig.say(MASTER, &FromMaster { term: Term(1), order });
         }
         rig.now += hello_takes;
@@ -400,15 +403,15 @@ fn a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_sl
 fn called_by_workers() -> (Rig, impl Fn(u64) -> ToRelay) {
     let mut rig = Rig::on_a_lossy_link();
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES));
-    let job = spec.id();
+    let numbering = Numbering::of(Default::default(), &spec).id();
     let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
     let assignment = RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 1, relays: 1 };
     rig.obey_all([
-        Order::Welcome { job: None, spec: Box::new(spec), link },
+        Order::Welcome { job: None, run: Default::default(), spec: Box::new(spec), link },
         Order::RelayAssignment(assignment),
     ]);
     let ballot = |count| BallotNumber { count, ..BallotNumber::default() };
-    (rig, move |count| ToRelay::hello_worker(job, "w0".into(), Some(ballot(count))))
+    (rig, move |count| ToRelay::hello_worker(numbering, "w0".into(), Some(ballot(count))))
 }
 
 #[test]
@@ -418,6 +421,20 @@ fn a_replaced_worker_does_not_take_its_name_back() {
     rig.tell(replaced, &hello(7));
     let is_closed = |link| rig.out.actions.contains(&Action::Close(link));
     assert_eq!([successor, replaced].map(is_closed), [false, true]);
+}
+
+#[test]
+fn a_sender_serves_only_workers_of_the_run_that_it_was_last_welcomed_to() {
+    let ((mut rig, hello), links) = (called_by_workers(), [LinkId(98), LinkId(99)]);
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES)).into();
+    let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
+    let closed = |rig: &Rig| links.map(|link| rig.out.actions.contains(&Action::Close(link)));
+    rig.tell(links[0], &hello(1));
+    assert_eq!(closed(&rig), [false, false]);
+    let order = Order::Welcome { job: None, run: RunId(2), spec, link };
+    rig.tell(MASTER, &FromMaster { term: Term(1), order });
+    rig.tell(links[1], &hello(1));
+    assert_eq!(closed(&rig), [true, true]);
 }
 
 #[test]
