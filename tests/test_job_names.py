@@ -1,13 +1,17 @@
 """`--job` keeps jobs apart, and only `reshuffle init` founds a named one."""
 
+from contextlib import closing
+
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, Cluster, Nodes, assert_whole, free_port, wait_until, write_corpus
+from cluster import PATIENCE_S, Cluster, Nodes, assert_whole, free_port, output_of, wait_until, write_corpus
+from web_store import serving
 
 WORKERS = ["w0", "w1"]
 # With the flag that `up` gives, nodes begin a job with no name, as any did up to 0.4.0.
 UNNAMED = "--allow-unnamed"
+DROPPED = "class0/0.bin"
 
 
 class Job(Nodes):
@@ -218,3 +222,79 @@ def test_up_names_its_job_once_and_then_remembers_the_name(up, corpus, tmp_path)
             assert_whole(named.epoch(3), corpus)
     with pytest.raises(AssertionError, match="belongs to the job a"):
         Cluster(tmp_path / "corpus", unnamed.run, 2, "--job", "b")
+
+
+@pytest.mark.parametrize("readers", [[], ["--readers", 4]])
+def test_an_unnamed_job_on_new_disks_is_named_from_its_record_in_etcd(nodes, etcd, readers):
+    flags = ["--etcd", etcd.url, *readers]
+    nodes.begin_unnamed(*flags)
+    nodes.epoch(3)
+    nodes.command("members", "remove", "w1").check_returncode()
+    run = nodes.status()["run"]
+    nodes.stop("m0", *WORKERS, wiped=True)
+    nodes.master("--job", "a", "--corpus", "corpus", *flags)
+    nodes.followers("--job", "a")
+    wait_until(lambda: nodes.command("init").returncode == 0 and nodes.status()["leads"], "the job is named")
+    assert [nodes.status()[it] for it in ("job", "run", "members")] == ["a", run, ["w0"]]
+
+
+def test_a_new_name_takes_no_record_from_an_unnamed_job_that_runs(nodes, etcd, tmp_path):
+    nodes.begin_unnamed("--etcd", etcd.url)
+    nodes.epoch(0)
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other/corpus").symlink_to(tmp_path / "corpus")
+    with closing(Job(tmp_path / "other")) as other:
+        other.master("--job", "a", "--corpus", tmp_path / "corpus", "--etcd", etcd.url)
+        other.followers("--job", "a")
+        wait_until(lambda: other.command("init").returncode == 0 and other.status()["leads"], "it is founded")
+        assert other.status()["run"] != nodes.status()["run"]
+
+
+@pytest.fixture
+def changed(nodes, tmp_path):
+    """The master's flags of an unnamed job that has dropped a sample."""
+    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    nodes.begin_unnamed(*(flags := ["--readers", 4, "--manifest", "manifest"]))
+    nodes.epoch(0)
+    (tmp_path / "keys").write_text(DROPPED)
+    nodes.command("corpus", "drop", "--keys", tmp_path / "keys").check_returncode()
+    return ["--corpus", "corpus", *flags]
+
+
+def has_the_dropped_sample(nodes, epoch):
+    return any(DROPPED in part.keys for part in nodes.epoch(epoch).values())
+
+
+def test_an_unnamed_job_with_a_drop_takes_a_blank_master_once_it_is_named(nodes, changed):
+    nodes.stop("m0", wiped=True)
+    nodes.master("--job", "a", *changed)
+    wait_until(lambda: nodes.command("init").returncode == 0 and nodes.status()["leads"], "the job is named")
+    assert not has_the_dropped_sample(nodes, 1)
+
+
+def test_on_new_disks_an_unnamed_job_with_a_drop_goes_on_by_the_errors_advice(nodes, changed):
+    nodes.stop("m0", *WORKERS, wiped=True)
+    nodes.master("--job", "a", *changed)
+    nodes.followers("--job", "a")
+    nodes.command("init")
+    nodes.await_log("m0", f"give it {UNNAMED}")
+    nodes.stop("m0", *WORKERS, wiped=True)
+    nodes.begin_unnamed(*changed[2:])
+    assert not has_the_dropped_sample(nodes, 1)
+
+
+def test_init_confirms_a_name_only_once_the_changes_are_filed_under_it(nodes, tmp_path):
+    (kept := tmp_path / "kept").mkdir()
+    output_of("index", tmp_path / "corpus", "--manifest", kept / "job")
+    with serving(kept) as store:
+        nodes.begin_unnamed(*(flags := ["--readers", 4, "--manifest", f"{store.url}/job"]))
+        nodes.epoch(0)
+        (tmp_path / "keys").write_text(DROPPED)
+        nodes.command("corpus", "drop", "--keys", tmp_path / "keys").check_returncode()
+        store.interfere = lambda request: request.command == "PUT" and (403, b"")
+        nodes.master("--job", "a", "--corpus", "corpus", *flags)
+        wait_until(lambda: {it["presence"] for it in nodes.status()["workers"]} == {"live"}, "they are back")
+        assert nodes.command("init").returncode == 1
+        store.interfere = lambda _request: None
+        wait_until(lambda: nodes.command("init").returncode == 0, "the changes are filed")
+        assert (kept / "job.change-2").exists()

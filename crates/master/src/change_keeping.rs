@@ -136,6 +136,14 @@ impl Master {
         !self.has_change_files() || self.council.changes_mark() == self.keeping.kept
     }
 
+    /// Whether this master has given the job its name, and the files do not have its changes under that yet.
+    pub(crate) fn owes_changes_under_its_name(&self) -> bool {
+        self.keeping.found.as_ref().is_some_and(|(name, _)| name.is_none())
+            && self.has_named_record()
+            && !self.are_changes_kept()
+            && self.council.has_more_than_takedowns()
+    }
+
     /// A leader, workers that have run throughout, and the disks of the present launch need not wait for a store.
     pub(crate) fn has_missed_no_change(&self, quorum: Quorum) -> bool {
         self.council.is_leading()

@@ -192,6 +192,13 @@ impl Master {
         self.council.review_changes_again();
     }
 
+    /// Gives it the digest of its corpus, for it to recognize the workers' unnamed job by, and to found none.
+    pub fn recognize_by(&mut self, corpus: [u8; 32]) {
+        if self.doubts_the_unnamed_job() && self.spec().is_some_and(|it| it.corpus == corpus) {
+            (self.config.expected.corpus, self.has_news) = (Some(corpus), true);
+        }
+    }
+
     /// Whether it would found the job now, or give an unnamed one its name, if it had the settings.
     pub fn needs_settings(&self) -> bool {
         let would_found = self.council.latest().is_none() && self.hears_all_it_was_given(self.decided_at);

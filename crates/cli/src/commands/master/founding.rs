@@ -21,6 +21,9 @@ use super::identity::GivenCorpus;
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const REST_FOR_EACH_SECOND_SPENT: u32 = 10;
 
+const TO_START_WITH_NO_NAME: &str =
+    "To start a master or worker yourself with no --job and an empty --dir, give it --allow-unnamed";
+
 pub struct Indexer {
     corpus: Option<GivenCorpus>,
     job: JobFlags,
@@ -31,13 +34,15 @@ pub struct Indexer {
     error: Option<CorpusError>,
 }
 
-/// With why no job may be founded with them, if so. The error is why the flags do not suit the corpus.
-type Settings = Result<(JobSpec, Option<String>), String>;
+/// A new job's settings, and why no job may be founded with them, if so.
+type Offer = (JobSpec, Option<String>);
+/// The error is why the flags do not suit the corpus.
+type Settings = Result<Offer, String>;
 
 fn settings(manifest: &Manifest, job: &JobFlags, changed: &ChangedJobs) -> Settings {
     let (spec, objection) = match changed.settings(manifest, job) {
         Ok(spec) if changed.may_mean_an_unnamed_job(manifest, job) => {
-            (spec, Some(MAY_BE_THE_UNNAMED_JOB.into()))
+            (spec, Some(format!("{MAY_BE_THE_UNNAMED_JOB}. {TO_START_WITH_NO_NAME}")))
         }
         Ok(spec) => (spec, None),
         Err(error) => (job.spec(manifest), Some(error.to_string())),
@@ -61,17 +66,12 @@ impl Indexer {
     /// The settings of a new job, once they are known. Each call keeps the work going, and none blocks.
     ///
     /// It fails only if they have been `needed_since` some time, and an attempt that began after that has failed.
-    pub fn poll(&mut self, needed_since: Option<Instant>) -> Result<Option<JobSpec>, String> {
+    pub fn poll(&mut self, needed_since: Option<Instant>) -> Result<Option<Offer>, String> {
         let Some(corpus) = &self.corpus else {
             return needed_since.map_or(Ok(None), |_| Err("a master needs --corpus to found a job".into()));
         };
         match &self.state {
-            State::Done(settings) => {
-                return match (**settings).clone()? {
-                    (_, Some(objection)) => needed_since.map_or(Ok(None), |_| Err(objection)),
-                    (spec, None) => Ok(Some(spec)),
-                };
-            }
+            State::Done(settings) => return (**settings).clone().map(Some),
             State::Failed { began, .. } if needed_since.is_some() && self.failure().is_some() => {
                 if let Some(error) = self.failure().filter(|_| needed_since <= Some(*began)) {
                     return Err(error.to_string());

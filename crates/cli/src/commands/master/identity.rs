@@ -130,13 +130,11 @@ impl GivenCorpus {
 
     /// The unnamed job that an earlier version began with this very corpus and these flags.
     pub fn as_upgraded_job(&self, job: &JobFlags) -> FormerName {
-        let (ours, mut request) = (self.paths(), job.request(None, GivesUp::Nothing));
-        request.insists_on.readers = false;
+        let (ours, request) = (self.paths(), job.request(None, GivesUp::Nothing));
         FormerName::OfUpgradedJob(Box::new(move |saved| {
             let (theirs, key) =
                 (&saved.logbook.corpus, saved.holder.record().map(|it| JobKey::of(&it.payload.spec)));
             (&theirs.location, &theirs.selection) == (&ours.location, &ours.selection)
-                && request.origin.grid.is_none()
                 && key.is_some_and(|it| request.judge_record(None, &it, Samples::Same) == Verdict::Same)
         }))
     }

@@ -59,8 +59,15 @@ impl<'a> Running<'a> {
         if self.master.needs_settings() {
             self.needs_corpus_at = Some(self.needs_corpus_at.map_or(now, |at| at.min(now)));
         }
-        match self.indexer.poll(self.needs_corpus_at.filter(|&at| at <= now)) {
-            Ok(Some(spec)) => self.master.offer_settings(spec),
+        let needed_since = self.needs_corpus_at.filter(|&at| at <= now);
+        match self.indexer.poll(needed_since) {
+            Ok(Some((spec, None))) => self.master.offer_settings(spec),
+            Ok(Some((spec, Some(objection)))) => {
+                self.master.recognize_by(spec.corpus);
+                if needed_since.is_some() && self.lacks_settings() {
+                    out.fail(objection);
+                }
+            }
             Ok(None) => {}
             Err(line) => out.fail(line),
         }

@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use reshuffle_master::Saved;
+use reshuffle_wire::control::LaunchId;
 use serde_json::json;
 
-use super::{ANSWER_WITHIN, Etcd, ROOT, folder_copy::run_of, gateway::from_base64, runs::range_of};
+use super::{ANSWER_WITHIN, Etcd, ROOT, gateway::from_base64, runs::range_of};
 
 /// Where the record is of a job that is being given its first name.
 pub enum FormerName {
     Known(String),
-    /// Under the default name of the one job that passes this test, that 0.1.0 or 0.2.0 ran last, and that no name has
-    /// taken over yet. Such a job cannot be upgraded with its standbys unless it is given a name.
+    /// Under the default name of the one job that passes this test, that was started by hand, has stopped, and that no
+    /// name has taken over yet. Only 0.4.0 and earlier began such jobs, and on new disks they must be given a name.
     OfUpgradedJob(Box<dyn Fn(&Saved) -> bool + Send>),
 }
 
@@ -25,15 +26,22 @@ impl FormerName {
         for name in names_in(&keys).filter(|name| name.len() == 32 && u128::from_str_radix(name, 16).is_ok())
         {
             let job = etcd.of_job(name);
-            let stored = job.read_run(None)?;
-            let saved =
-                stored.saved().ok().flatten().filter(|it| stored.prefix == job.old_prefix() && is_meant(it));
-            let Some(run) = saved.as_ref().and_then(run_of).map(|run| format!("/{run}/")) else { continue };
-            if !keys.iter().any(|key| key.contains(&run)) {
+            let saved = job.record()?.filter(|it| is_meant(it));
+            let Some(record) = saved.as_ref().and_then(|it| it.holder.record()) else { continue };
+            let (run, own) = (format!("/{}/", record.run), format!("{name}/"));
+            let is_taken = keys.iter().any(|key| key.contains(&run) && !key.starts_with(&own));
+            if record.payload.roster.launch.id == LaunchId::default() && !is_taken && !job.stays_led()? {
                 found.push(name.to_owned());
             }
         }
-        Ok(found.pop().filter(|_| found.is_empty()))
+        if found.len() > 1 {
+            return Err(format!(
+                "it has several jobs with no name and this corpus; give the one to go on with as --etcd-job ({}) or, \
+                 for a new job, its --job",
+                found.join(" or ")
+            ));
+        }
+        Ok(found.pop())
     }
 }
 
