@@ -177,7 +177,7 @@ def test_a_launch_goes_on_with_the_changes_of_the_last(tmp_path, folder):
     assert command("index", *flags[:2], *pinned).returncode == 0
     launch(tmp_path, [0, *changes, 1], *flags, *pinned, machines=2)
     (folder / "a/class0/0.bin").unlink()
-    [one], [other] = launch(tmp_path, [2], *flags, machines=2)[0]
+    [one], [other] = launch(tmp_path, [2], *flags, "--moved-from", pinned[1], machines=2)[0]
     assert sorted(one + other) == sorted(keys)
 
 

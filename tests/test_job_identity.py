@@ -22,6 +22,10 @@ def succeed(*arguments):
     assert done.returncode == 0, done.stderr
 
 
+# For the launch after `run_and_drop(add=True)`, which leaves the `--manifest` out.
+LEAVING = ["--moved-from", "once/job"]
+
+
 def run_and_drop(site, corpus, hosts, *flags, add=False):
     """Runs a job that drops a sample, after it has taken in a new file if `add`. Returns its samples."""
     if add and "--etcd" not in flags:
@@ -158,14 +162,22 @@ def test_other_flags_give_an_unnamed_job_up_only_once_its_manifest_shows_other_s
 
 def test_new_job_resumes_a_job_whose_own_changes_explain_the_corpus(site, corpus):
     left = run_and_drop(site, corpus, "ab", *NAMED, "--new-job", add=True)
-    go_on(site, left, "ab", 2, *NAMED, "--new-job")
+    go_on(site, left, "ab", 2, *NAMED, "--new-job", *LEAVING)
 
 
 @pytest.mark.parametrize("known_by", ["folders", "etcd"])
 def test_a_new_head_resumes_a_job_that_has_taken_in_new_files(site, corpus, tmp_path, request, known_by):
     flags = [*NAMED, "--etcd", request.getfixturevalue("etcd").url] if known_by == "etcd" else UNNAMED
     left = run_and_drop(site, corpus, "ab", *flags, add=True)
-    go_on(site, left, "cd" if known_by == "etcd" else "ba", 2, *flags, XDG_CACHE_HOME=tmp_path / "empty")
+    go_on(
+        site,
+        left,
+        "cd" if known_by == "etcd" else "ba",
+        2,
+        *flags,
+        *LEAVING,
+        XDG_CACHE_HOME=tmp_path / "empty",
+    )
 
 
 def test_a_head_that_missed_a_drop_excuses_the_deleted_file(site, corpus, tmp_path):

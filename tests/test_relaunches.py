@@ -13,7 +13,7 @@ from launches import assert_refused_by_all, finish, run_an_epoch, train
 from memory_bucket import bucket
 from test_corpus_changes import holders
 from test_erasure import DROPPED, keys_to_drop, write_shard
-from test_job_identity import NAMED, run_and_drop, succeed
+from test_job_identity import LEAVING, NAMED, run_and_drop, succeed
 from test_job_names import nodes  # noqa: F401
 
 
@@ -43,8 +43,8 @@ def test_a_machine_stands_in_with_an_additions_manifest_in_its_cache(site, corpu
     (cached,) = (tmp_path / "cache").rglob("*.manifest")
     beside.rename(f"{cached}{beside.suffix}")
     place = {"NNODES": 2, "MASTER_ADDR": "127.0.0.1", "command": ["true"]}
-    head = site.start("b", *NAMED, NODE_RANK=0, XDG_CACHE_HOME=tmp_path / "empty", **place)
-    other = site.start("a", *NAMED, NODE_RANK=1, **place)
+    head = site.start("b", *NAMED, *LEAVING, NODE_RANK=0, XDG_CACHE_HOME=tmp_path / "empty", **place)
+    other = site.start("a", *NAMED, *LEAVING, NODE_RANK=1, **place)
     assert (head.exit_code(), other.exit_code()) == (0, 0)
 
 

@@ -105,7 +105,7 @@ pub fn check_settings(
 }
 
 /// The job that most machines hold of those that this line does not give up, or else the `new` one. Fails where only
-/// the user can know. A job with readers that `is_pinned` by `--manifest` has its change files there.
+/// the user can know. A job that `is_pinned` by `--manifest` has its changes and takedowns there.
 pub fn identify(
     request: &Request,
     is_pinned: bool,
@@ -119,7 +119,7 @@ pub fn identify(
     let most = meant.iter().map(|earlier| earlier.machines).max();
     meant.retain(|earlier| Some(earlier.machines) == most);
     if meant.iter().any(|earlier| verdict_on(earlier) != Verdict::Same) {
-        let remedy = if is_pinned && request.origin.grid.is_some() {
+        let remedy = if is_pinned {
             reshuffle_program::kept_changes::TO_FIND_THE_MANIFEST
         } else {
             "give as --manifest the file `manifest` from the job's folder on a machine that ran its master"
@@ -131,7 +131,8 @@ pub fn identify(
         );
         bail!(
             "the corpus no longer gives the samples that the job in --dir began with; undo what has changed, or \
-             {remedy}, or give --new-job to delete that job and train on what is there; {}",
+             {remedy}, or give --new-job to delete that job and train on what is there. A new job has only the takedowns \
+             beside its own --manifest, so index the corpus at the place that has them; {}",
             reshuffle_program::indexing::IF_BEGUN_EARLIER
         );
     }

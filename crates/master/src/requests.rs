@@ -161,7 +161,12 @@ impl Master {
             }
             _ => request.is_committed,
         };
-        if is_done && matches!(wish, Wish::Corpus(_)) && !self.are_changes_kept() {
+        let awaits_the_files = match wish {
+            Wish::Corpus(_) => !self.are_changes_kept(),
+            Wish::Init => self.owes_changes_under_its_name(),
+            _ => false,
+        };
+        if is_done && awaits_the_files {
             let (cause, patience) = match self.keeping.failure() {
                 None => ("its store is slow", CONFIRM_WITHIN),
                 Some(cause) => (cause, AWAIT_THE_HOLDERS_FOR),

@@ -169,9 +169,9 @@ impl Director {
         report.progress.take_if(|_| report.release_serial != self.state.serial());
         let last = slot.report.take().unwrap_or_default();
         let ask = |report: &WorkerReport| (report.asking, report.resuming, report.release_serial);
-        if ask(&last) != ask(&report) {
-            slot.asked_at = now.saturating_sub(report.asked_ago);
-        }
+        // A report may have lain unread while this master was paused, and only a later one shows that.
+        let asked_at = now.saturating_sub(report.asked_ago);
+        slot.asked_at = if ask(&last) == ask(&report) { slot.asked_at.min(asked_at) } else { asked_at };
         if let Some(problem) = report.problem.as_ref().filter(|_| last.problem.is_none()) {
             self.log.note(&self.state, now, format!("worker {name}: {problem}"));
         }
