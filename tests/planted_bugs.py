@@ -53,6 +53,7 @@ FIRST_SEEDS = {
     "changes of the corpus": 400_000_000_000,
     "changes behind cuts": 413_000_000_000,
     "mixes": 600_500_000_000,
+    "takedowns": 700_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
 THINNED = {"slow senders": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
@@ -66,6 +67,7 @@ DISCARDS = "worker/src/trainers/discards.rs"
 ERASURE = "worker/src/cache/policy/erasure.rs"
 BALLOT = "agreement/src/ballot.rs"
 QUORUM = "agreement/src/quorum.rs"
+GATE = "master/src/takedown_watch.rs"
 BARRIER = "master/src/director/barrier.rs"
 VISIT = "worker/src/receive/peers/visit.rs"
 SPEEDS = "worker/src/receive/peers/speeds.rs"
@@ -75,7 +77,19 @@ LAUNCH = "master/src/launch.rs"
 TRAINERS_SKIP_THE_HASH = ("client/src/slice.rs", "found == expected", "found == expected || true")
 NODES_IGNORE_THE_TERM = ("node/src/master_link/mod.rs", "_ if term < self.term => false,", "")
 MASTERS_IGNORE_THE_TERM = ("agreement/src/number.rs", "self.highest_term.max(term);", "self.highest.term;")
-BUGS = {
+TAKEDOWN_BUGS = {
+    "vouch for a record with no look for takedowns": [
+        (GATE, "Some(_) => self.standing_look().map_or(0, |it| it.questions),", "Some(_) => u64::MAX,")
+    ],
+    "vouch for a record before its takedowns are committed": [
+        (GATE, "Some(_) if !self.council.has_committed_all_changes() => 0,", "")
+    ],
+    "go by a look for takedowns for ever": [(GATE, "look.began + LEASE;", "look.began + 1000 * LEASE;")],
+    "release on a look for takedowns from before the request": [
+        (GATE, "|it| it.asks >= self.watch.asks)", "|_| true)")
+    ],
+}
+BUGS = TAKEDOWN_BUGS | {
     "trust a sample that is decoded with a stored XOR": [
         (
             "worker/src/tasks/braid.rs",
@@ -479,6 +493,7 @@ BUGS = {
 # These need rival masters with no etcd, an exact order of disk tasks, forgeries, bad peers or an exact clock,
 # which the fault run cannot arrange.
 FOR_THE_SIMULATION_ONLY = {
+    *TAKEDOWN_BUGS,
     "take a source's place in its rows from the present mix alone",
     "repeat no late fetch",
     "refill from no last owner",
@@ -524,6 +539,7 @@ FOR_THE_SIMULATION_ONLY = {
 }
 # A bug whose name matches is looked for only in that kind of job, since the others never run its code.
 ONLY_IN = {
+    "takedown": "takedowns",
     r"\bmix\b": "mixes",
     "late fetch": "slow senders",
     "refill": "refills",

@@ -85,6 +85,10 @@ pub enum Fault {
     RegroupAndRestart,
     /// Workers cannot write, or reach only the masters, for minutes. Only in jobs that are aimed at it.
     Breakdown,
+    /// A sample is taken down beside the manifest. This and the next are only in jobs that are aimed at takedowns.
+    TakeDown,
+    /// The manifest's store fails or hangs, for the masters alone.
+    ManifestOutage,
 }
 
 impl Fault {

@@ -97,6 +97,8 @@ impl World {
                 self.swap_disk(worker, &other, lasts)?;
             }
             Fault::ChangeCorpus => self.change_corpus(master),
+            Fault::TakeDown => self.take_down(),
+            Fault::ManifestOutage => self.cut_off_the_manifest(lasts),
             Fault::WrongXors => self.make_xors_wrong(worker, lasts)?,
             Fault::FlipBytes => {
                 for _ in 0..self.random.scale(1..8) {

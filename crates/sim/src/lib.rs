@@ -12,7 +12,7 @@
 //! Seeds from 1000000000 on run over multicast, from 2000000000 on between peers, and the others through relays.
 //! The second half of each of those ranges, such as from 500000000 on, has launches as by `reshuffle run`.
 //! From 3000000000 on, each billion is aimed at one kind of fault. `scenario.rs` lists them.
-//! Any of those seeds plus 100000000000 is that kind of job with readers. Its multiples add more: see `readers.rs`.
+//! Any of those seeds plus 100000000000 is that kind of job with readers. Its multiples add more: see `readers.rs`, `mixes.rs` and `takedowns.rs`.
 
 mod bad_peer;
 mod breakdowns;
@@ -50,6 +50,7 @@ mod run;
 mod scenario;
 mod shards;
 mod split;
+mod takedowns;
 mod trace;
 mod upgrade;
 mod validator;
@@ -72,4 +73,5 @@ pub use self::{
         FIRST_VALIDATION_SEED,
     },
     shards::FIRST_FILE_ORDER_SEED,
+    takedowns::FIRST_TAKEDOWNS_SEED,
 };

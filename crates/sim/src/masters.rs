@@ -19,6 +19,7 @@ use crate::{
     ledger::LedgerStore,
     network::{End, Host, Packet},
     processes::RESTART_AFTER,
+    takedowns::Looks,
     world::{Event, Process, World},
 };
 
@@ -30,6 +31,7 @@ struct HostedMaster {
     /// The job's settings, and when the corpus will have been indexed.
     indexing: Option<(JobSpec, Time)>,
     yields: Rc<Cell<bool>>,
+    looks: Option<Looks>,
 }
 
 impl Machine for HostedMaster {
@@ -45,7 +47,11 @@ impl Machine for HostedMaster {
         if let Some((spec, _)) = self.indexing.take_if(|(_, ends_at)| now >= *ends_at) {
             self.master.offer_settings(spec);
         }
-        let wake = self.master.poll(now, out);
+        self.looks.iter_mut().for_each(|looks| looks.deliver(now, &mut self.master));
+        let mut wake = self.master.poll(now, out);
+        if let Some(looks) = &mut self.looks {
+            wake = wake.min(looks.begin_if_due(now, &mut self.master, out));
+        }
         self.yields.set(self.master.should_yield(now));
         wake
     }
@@ -107,7 +113,11 @@ impl World {
         };
         let indexing = Some((self.scenario.spec_for(host), self.now + self.random.millis(1..2000)));
         self.leader_yields = Rc::default();
-        let hosted = HostedMaster { master, indexing, yields: self.leader_yields.clone() };
+        let looks = self
+            .scenario
+            .has_a_manifest()
+            .then(|| Looks::new(self.manifest_store.clone(), self.random.fork()));
+        let hosted = HostedMaster { master, indexing, looks, yields: self.leader_yields.clone() };
         self.processes.insert(host, Process::new(Some(Box::new(hosted))));
         self.ledger_handles.insert(host, ledger);
         self.wake(host, self.now);

@@ -15,6 +15,7 @@ use reshuffle_wire::{
     control::{MasterId, RunId},
     frame::Incarnation,
     local::{Lease, LeaseNote, LocalRank, NO_LEASE},
+    status::CorpusPaths,
 };
 use reshuffle_worker::{DiskPool, TrainerFiles, Worker, WorkerConfig};
 
@@ -58,7 +59,10 @@ impl Scenario {
             members: self.members_for(master),
             launch: self.launches.id_of(master),
             link: Arc::new(move |_| link.clone()),
-            corpus: Default::default(),
+            corpus: CorpusPaths {
+                pinned: if self.has_a_manifest() { "/manifest" } else { "" }.into(),
+                ..Default::default()
+            },
             evict_after: Some(self.evict_after),
             sealer: if self.has_credentials { Sealer::new(b"the masters' key") } else { Sealer::default() },
         }

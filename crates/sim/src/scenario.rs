@@ -166,7 +166,9 @@ impl Scenario {
     pub fn draw(seed: u64) -> Self {
         let (mut scenario, random) =
             (Self::draw_job(seed % FIRST_READERS_SEED), &mut Random::new(seed, "masters"));
-        if seed >= FIRST_READERS_SEED {
+        if seed >= crate::FIRST_TAKEDOWNS_SEED {
+            scenario.add_takedowns(seed);
+        } else if seed >= FIRST_READERS_SEED {
             scenario.add_readers(seed);
         }
         if seed % FIRST_READERS_SEED >= FIRST_FILE_ORDER_SEED {

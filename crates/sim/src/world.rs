@@ -30,6 +30,7 @@ use crate::{
     random::Random,
     recording::Step,
     scenario::{FaultMix, Scenario},
+    takedowns::ManifestStore,
     trace::Trace,
 };
 
@@ -69,6 +70,7 @@ pub struct World {
     pub ledger_handles: BTreeMap<Host, LedgerHandle>,
     /// Whether etcd's leader would leave the lease to another master.
     pub leader_yields: Rc<Cell<bool>>,
+    pub manifest_store: Rc<RefCell<ManifestStore>>,
     pub has_given_init: bool,
     pub leader: Option<Host>,
     pub launcher: Rc<RefCell<Launcher>>,
@@ -126,6 +128,7 @@ impl World {
             ledger_stores: (0..ledgers).map(|_| LedgerStore::default()).collect(),
             ledger_handles: BTreeMap::new(),
             leader_yields: Rc::default(),
+            manifest_store: Rc::default(),
             has_given_init: false,
             leader: None,
             launcher: Rc::new(RefCell::new(launcher)),
@@ -254,7 +257,7 @@ impl World {
                 };
                 self.trace.record(now, host, step, &body);
                 self.trace.received(now, end, &body);
-                self.judge.received(end, &body)?;
+                self.judge.received(self.now, end, &body)?;
                 // A real loop reads some messages itself, and those come unprepared.
                 let is_prepared = !now.as_micros().is_multiple_of(4);
                 self.call(host, |machine, out| match machine.preparer(link).filter(|_| is_prepared) {

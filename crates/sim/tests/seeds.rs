@@ -192,6 +192,12 @@ fn the_promises_hold_while_a_corpus_with_weights_or_rounds_changes() {
 }
 
 #[test]
+fn no_slice_misses_a_takedown_whatever_becomes_of_the_masters_and_the_manifests_store() {
+    let faults = faults_on_each_transport(reshuffle_sim::FIRST_TAKEDOWNS_SEED, 25);
+    assert!([Fault::TakeDown, Fault::ManifestOutage].iter().all(|it| faults.contains(it)));
+}
+
+#[test]
 fn the_promises_hold_with_rounds() {
     faults_on_each_transport(FIRST_ROUNDS_SEED, 40);
 }

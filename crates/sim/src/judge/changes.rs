@@ -34,6 +34,10 @@ impl ChangeWatch {
         self.obeyed.insert(worker, record);
     }
 
+    pub fn obeyed_by(&self, worker: Host) -> Option<BallotNumber> {
+        self.obeyed.get(&worker).copied()
+    }
+
     pub fn answered(&mut self, at: End, response: &Response, forgetting: &Forgetting) -> Verdict {
         if let Response::Slice(header) = response
             && let Some(Owed { changed_samples, in_hand }) = self.requests.remove(&at)

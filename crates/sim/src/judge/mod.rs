@@ -22,6 +22,7 @@ mod records;
 mod recovery;
 mod rest;
 mod slices;
+mod takedowns;
 mod validation;
 mod votes;
 mod waits;
@@ -86,6 +87,7 @@ pub struct Judge {
     pub link: LinkWatch,
     pub peers: PeerWatch,
     pub waits: WaitWatch,
+    pub takedowns: takedowns::TakedownWatch,
 }
 
 impl Judge {
@@ -110,6 +112,7 @@ impl Judge {
             link: LinkWatch::new(scenario),
             peers: PeerWatch::new(scenario),
             waits: WaitWatch::new(scenario),
+            takedowns: Default::default(),
         }
     }
 
@@ -173,6 +176,8 @@ impl Judge {
                 if !self.is_stale(from.host) && !self.history.is_lost() {
                     self.changes.answered(from, &response, &self.forgetting)?;
                 }
+                let obeyed = self.changes.obeyed_by(from.host).and_then(|it| self.records.get(it));
+                self.takedowns.answered(from, &response, obeyed.map(|it| &it.record.payload.spec))?;
                 self.mixes.answered(self.launch_of.get(&from.host).copied(), &response)?;
                 self.workers[worker].answered(from, &response, &mut self.slices)
             }
@@ -189,7 +194,7 @@ impl Judge {
         }
     }
 
-    pub fn received(&mut self, at: End, body: &[u8]) -> Verdict {
+    pub fn received(&mut self, now: Time, at: End, body: &[u8]) -> Verdict {
         match (at.host, at.peer) {
             (Host::Master(_), Host::Sender(_) | Host::Relay(_)) | (Host::Impostor(_), _) => {}
             (Host::Master(_), _) if at.has_dialled() => {
@@ -225,6 +230,7 @@ impl Judge {
             (Host::Worker(worker), Host::Trainer(..)) => {
                 let request = read(body);
                 self.waits.asked(at, &request);
+                self.takedowns.asked(now, at, &request);
                 self.changes.asked(at, &request, self.history.changed_samples());
                 self.workers[worker].asked(at, request, &mut self.slices)?;
             }
