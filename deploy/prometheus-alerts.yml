@@ -16,6 +16,11 @@ groups:
         expr: reshuffle_blocked == 1
         annotations:
           summary: The job waits for somebody to act; `reshuffle status` gives the cause and the remedy.
+      - alert: ReshuffleCannotReadTakedowns
+        expr: reshuffle_unread_takedowns == 1
+        for: 1m
+        annotations:
+          summary: The master cannot read beside the job's manifest, so no further epoch begins; `reshuffle status` says why.
       - alert: ReshuffleStraggler
         expr: reshuffle_worker_straggling == 1
         for: 2m

@@ -880,3 +880,14 @@ def test_a_manifest_that_the_job_has_written_shows_which_keys_would_miss_its_cha
         pinned[-1], server.interfere = f"{server.url}/copy", deny_the_missing
         with up_in(tmp_path, "other", *pinned) as job:
             assert GONE in keys_in(job, 0)
+
+
+def test_a_machine_that_was_tried_alone_does_not_lower_the_highest_epoch(tmp_path, site, etcd):
+    flags = ["--job", "ours", "--readers", 4]
+    released = keys_on(machines := site.launch("ab", *flags, "--etcd", etcd.url), 5)
+    end(machines)
+    keys_on(machines := site.launch("c", *flags), 0)
+    end(machines)
+    keys_on(machines := site.launch("ac", *flags, "--etcd", etcd.url), 2)
+    output_of("corpus", tmp_path / "a", "add", NEWS)
+    assert keys_on(machines, 5) == released

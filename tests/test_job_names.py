@@ -278,9 +278,11 @@ def test_on_new_disks_an_unnamed_job_with_a_drop_goes_on_by_the_errors_advice(no
     nodes.followers("--job", "a")
     nodes.command("init")
     nodes.await_log("m0", f"give it {UNNAMED}")
+    nodes.stop("s0")
     nodes.stop("m0", *WORKERS, wiped=True)
-    nodes.begin_unnamed(*changed[2:])
-    assert not has_the_dropped_sample(nodes, 1)
+    with closing(Job(nodes.folder)) as unnamed:
+        unnamed.begin_unnamed(*changed[2:])
+        assert not has_the_dropped_sample(unnamed, 1)
 
 
 def test_init_confirms_a_name_only_once_the_changes_are_filed_under_it(nodes, tmp_path):

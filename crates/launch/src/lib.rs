@@ -226,8 +226,8 @@ impl Launch {
         let keeps_changes = self.args.manifest.is_some() || self.args.has_etcd();
         if let Some(earlier) = self.folder.changed_job().filter(|it| it.id() != start.job.id) {
             logging::warning(&format!(
-                "the last job here had added or dropped {} samples, and this new job has none of those changes; repeat \
-                 `reshuffle corpus add` and `drop` before it trains",
+                "the last job here had added or dropped {} samples, and this new job has only the takedowns beside its \
+                 own --manifest; if it must not train on the others, stop it and use `reshuffle takedown` or a view",
                 earlier.changed_samples()
             ));
         } else if is_on_new_machines && !keeps_changes && self.args.job.grid.key().is_some() {

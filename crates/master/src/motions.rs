@@ -166,7 +166,7 @@ impl Master {
             Some(decided) => Decisions { name, ..decided },
             None => Decisions::first(name, self.settings_to_found.clone()?, self.config.members.clone()),
         };
-        let decided = self.with_home(decided);
+        let decided = self.with_home(self.council.with_the_highest_epoch(decided));
         let (version, complete) = (decided.roster.version, self.council.complete_settings());
         let base = match self.council.is_starting_anew() && !is_founding {
             true => {

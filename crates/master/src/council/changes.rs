@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 
 use reshuffle_plan::{
-    JobSpec, Membership,
+    Epoch, JobSpec, Membership,
     grid::{SampleSet, TakenDrops},
 };
 use reshuffle_wire::{
     control::RunId,
-    record::{JobName, JobRecord, RecordLabel},
+    record::{Decisions, JobName, JobRecord, RecordLabel},
 };
 
 use super::{Council, remote::Serial};
@@ -24,6 +24,8 @@ pub struct KnownChanges {
     /// As they are kept beside `--manifest`, by the name under which they were looked up.
     kept: Vec<(Option<JobName>, JobSpec)>,
     records: Vec<(RecordLabel, JobSpec)>,
+    /// For each line of records: the latest that has been taken in, and its [`Decisions::first_unreleased`].
+    reached: Vec<(RecordLabel, Epoch)>,
     /// The digest of a manifest or view, and what each takedown drops from it.
     takedowns: ([u8; 32], TakenDrops),
     /// The runs and [`RecordLabel::changes`] of all records that have been taken in.
@@ -78,6 +80,10 @@ impl Council {
     /// Takes in the changes of a record that a master has made.
     pub(super) fn take_changes_of(&mut self, record: &JobRecord) {
         let (label, spec) = (RecordLabel::of(record), &record.payload.spec);
+        if spec.grid.is_some() && !self.knows_the_epoch_of(&label) {
+            self.changes.reached.retain(|it| !are_of_one_line(&it.0, &label));
+            self.changes.reached.push((label.clone(), record.payload.first_unreleased()));
+        }
         if spec.has_changed_corpus() && self.changes.taken_in.insert((label.run, label.changes)) {
             self.changes
                 .records
@@ -98,13 +104,30 @@ impl Council {
         Ok(())
     }
 
+    fn knows_the_epoch_of(&self, theirs: &RecordLabel) -> bool {
+        self.changes.reached.iter().any(|(it, _)| are_of_one_line(it, theirs) && it.number >= theirs.number)
+    }
+
+    /// With the highest epoch that any copy of the job has released, so that no addition changes that.
+    pub fn with_the_highest_epoch(&self, decided: Decisions) -> Decisions {
+        let is_aside =
+            |it: &RecordLabel| self.records.latest_label().is_some_and(|ours| !are_of_one_line(ours, it));
+        let others = self.changes.reached.iter().filter(|(it, _)| self.is_of_the_job(it) && is_aside(it));
+        let highest = others.map(|it| it.1).max().filter(|&it| it > decided.first_unreleased());
+        Decisions { frontier: highest.or(decided.frontier), ..decided }
+    }
+
     /// Whether a holder's record must be fetched before it is overwritten. A proposal that was passed over need not be.
     pub(super) fn may_have_unknown_changes(&self, theirs: &RecordLabel) -> bool {
         self.records.latest_label().is_some_and(|ours| {
-            ![0, ours.changes].contains(&theirs.changes)
+            let has_other_changes = ![0, ours.changes].contains(&theirs.changes)
                 && (theirs.is_committed || !are_of_one_line(ours, theirs))
-                && self.is_of_the_job(theirs)
-                && !self.changes.taken_in.contains(&(theirs.run, theirs.changes))
+                && !self.changes.taken_in.contains(&(theirs.run, theirs.changes));
+            let may_be_further = theirs.job.grid.is_some()
+                && theirs.number < ours.number
+                && !are_of_one_line(ours, theirs)
+                && !self.knows_the_epoch_of(theirs);
+            self.is_of_the_job(theirs) && (has_other_changes || may_be_further)
         })
     }
 

@@ -131,12 +131,13 @@ impl GivenCorpus {
     /// The unnamed job that an earlier version began with this very corpus and these flags.
     pub fn as_upgraded_job(&self, job: &JobFlags) -> FormerName {
         let (ours, request) = (self.paths(), job.request(None, GivesUp::Nothing));
-        FormerName::OfUpgradedJob(Box::new(move |saved| {
+        let is_meant = Box::new(move |saved: &Saved| {
             let (theirs, key) =
                 (&saved.logbook.corpus, saved.holder.record().map(|it| JobKey::of(&it.payload.spec)));
             (&theirs.location, &theirs.selection) == (&ours.location, &ours.selection)
                 && key.is_some_and(|it| request.judge_record(None, &it, Samples::Same) == Verdict::Same)
-        }))
+        });
+        FormerName::OfUpgradedJob { is_meant, running: Default::default() }
     }
 
     pub fn manifest_path(&self) -> &Path {

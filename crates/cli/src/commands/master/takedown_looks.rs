@@ -5,7 +5,7 @@ use std::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, Sender},
     },
-    time::Duration,
+    time::Instant,
 };
 
 use reshuffle_corpus::{CorpusError, Manifest};
@@ -13,7 +13,7 @@ use reshuffle_master::{Look, LookFailure, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, TakenDrops};
 use reshuffle_program::{pinning::ManifestPlace, takedowns::Takedowns};
-use rustix::time::{ClockId, clock_gettime};
+use reshuffle_shell::uptime::{Uptime, uptime};
 
 use super::moves::Move;
 
@@ -21,6 +21,8 @@ pub type Outcome = Result<TakenDrops, LookFailure>;
 
 pub struct TakedownLooks {
     shared: Arc<Shared>,
+    /// By a clock that stands still while the machine sleeps, and by one that does not.
+    began: (Instant, Uptime),
     report: Sender<(Look, Outcome)>,
     reports: Receiver<(Look, Outcome)>,
 }
@@ -47,11 +49,12 @@ impl TakedownLooks {
     pub fn new(own_manifest: String, moving: Move, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (idle, search, (report, reports)) = (Mutex::default(), Mutex::default(), mpsc::channel());
         let shared = Arc::new(Shared { own_manifest, moving, wake: Box::new(wake), idle, search });
-        Self { shared, report, reports }
+        Self { shared, began: (Instant::now(), uptime()), report, reports }
     }
 
     pub fn deliver(&self, now: Time, master: &mut Master) {
-        master.note_suspension(suspended_since_boot());
+        let awake_for = self.began.0.elapsed();
+        master.note_suspension((uptime() - self.began.1).saturating_sub(awake_for));
         for (look, outcome) in self.reports.try_iter() {
             master.finish_look(now, look, outcome);
         }
@@ -131,13 +134,6 @@ pub fn failure_of(error: &CorpusError) -> LookFailure {
         true => LookFailure::Unreachable(error.to_string()),
         false => LookFailure::Unusable(error.to_string()),
     }
-}
-
-/// The monotonic clock stands still while the machine sleeps, and the other does not.
-fn suspended_since_boot() -> Duration {
-    let [awake, all] = [ClockId::Monotonic, ClockId::Boottime]
-        .map(|clock| Duration::try_from(clock_gettime(clock)).expect("the machine has booted"));
-    all.saturating_sub(awake)
 }
 
 pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

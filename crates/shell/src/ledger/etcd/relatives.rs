@@ -1,6 +1,6 @@
 //! Finds a job's record under a name that it had before: the default one, or that of a folder which was restored.
 
-use std::collections::BTreeSet;
+use std::{cell::RefCell, collections::BTreeSet};
 
 use reshuffle_master::Saved;
 use reshuffle_wire::control::LaunchId;
@@ -13,14 +13,18 @@ pub enum FormerName {
     Known(String),
     /// Under the default name of the one job that passes this test, that was started by hand, has stopped, and that no
     /// name has taken over yet. Only 0.4.0 and earlier began such jobs, and on new disks they must be given a name.
-    OfUpgradedJob(Box<dyn Fn(&Saved) -> bool + Send>),
+    OfUpgradedJob {
+        is_meant: Box<dyn Fn(&Saved) -> bool + Send>,
+        /// To find that a job runs takes longer than a lease lasts, so that is done once.
+        running: RefCell<BTreeSet<String>>,
+    },
 }
 
 impl FormerName {
     pub(super) fn find(&self, etcd: &Etcd) -> Result<Option<String>, String> {
-        let is_meant = match self {
+        let (is_meant, mut running) = match self {
             Self::Known(name) => return Ok(Some(name.clone())),
-            Self::OfUpgradedJob(is_meant) => is_meant,
+            Self::OfUpgradedJob { is_meant, running } => (is_meant, running.borrow_mut()),
         };
         let (keys, mut found) = (etcd.keys_of_all_jobs()?, Vec::new());
         for name in names_in(&keys).filter(|name| name.len() == 32 && u128::from_str_radix(name, 16).is_ok())
@@ -30,7 +34,12 @@ impl FormerName {
             let Some(record) = saved.as_ref().and_then(|it| it.holder.record()) else { continue };
             let (run, own) = (format!("/{}/", record.run), format!("{name}/"));
             let is_taken = keys.iter().any(|key| key.contains(&run) && !key.starts_with(&own));
-            if record.payload.roster.launch.id == LaunchId::default() && !is_taken && !job.stays_led()? {
+            if record.payload.roster.launch.id != LaunchId::default() || is_taken {
+                continue;
+            }
+            if running.contains(name) || job.stays_led()? {
+                running.insert(name.to_owned());
+            } else {
                 found.push(name.to_owned());
             }
         }
