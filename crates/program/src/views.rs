@@ -5,13 +5,10 @@
 
 use std::{fmt, iter, str::FromStr};
 
-use anyhow::Result;
-use reshuffle_corpus::{CorpusError, Manifest, Selection};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Selection};
 use reshuffle_plan::Membership;
 
-use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace};
-
-const STEM: &str = "view-";
+use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace, side_files::VIEW};
 
 /// The value of `--view`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,16 +37,21 @@ impl fmt::Display for ViewName {
 }
 
 impl ManifestPlace {
-    /// Where this manifest's view of that name lies. Without a name, the manifest's own place.
+    /// Where this manifest's view of that name lies. A link has the views of its target too. Without a name, the
+    /// manifest's own place.
     pub fn viewed_as(&self, view: Option<&ViewName>) -> Self {
-        view.map_or_else(|| self.clone(), |name| self.beside(&format!("{STEM}{name}")))
+        let Some(name) = view else { return self.clone() };
+        let beside = |manifest: &Self| manifest.beside(&format!("{VIEW}{name}"));
+        let names =
+            Some(self).filter(|it| matches!(it, Self::Path(_))).and_then(|it| it.through_links().ok());
+        names.iter().flatten().map(beside).find(|it| !it.is_shown_absent()).unwrap_or_else(|| beside(self))
     }
 
     /// This manifest or its view, which must exist.
-    pub fn open_as(&self, view: Option<&ViewName>) -> Result<Manifest> {
+    pub fn open_as(&self, view: Option<&ViewName>) -> Result<Manifest, CorpusError> {
         match view {
-            Some(name) => Ok(self.open_view(name)?),
-            None => Ok(self.check_kind(None, self.open_existing()?)?),
+            Some(name) => self.open_view(name),
+            None => self.check_kind(None, self.open_existing()?),
         }
     }
 
@@ -81,11 +83,16 @@ impl ManifestPlace {
     /// The manifest with this digest: this one, one that it has replaced, or a view that a listing shows.
     pub fn find_beside(&self, digest: [u8; 32]) -> Option<Manifest> {
         let whole = self.open_privately().ok();
-        let replaced = whole.as_ref().and_then(|it| it.predecessor(digest)).map(Self::Path);
-        let names = iter::once_with(|| self.endings_beside(STEM).ok().flatten().unwrap_or_default());
+        let replaced = self.set_aside_as(digest);
+        let names = iter::once_with(|| self.names_of_views());
         let others =
-            replaced.into_iter().chain(names.flatten().map(|it| self.beside(&format!("{STEM}{it}"))));
+            replaced.into_iter().chain(names.flatten().map(|it| self.beside(&format!("{VIEW}{it}"))));
         whole.into_iter().chain(others.flat_map(|it| it.open_privately())).find(|it| it.digest() == digest)
+    }
+
+    /// In order, as far as a listing shows them.
+    fn names_of_views(&self) -> Vec<String> {
+        self.list(VIEW, Patience::Waits).ok().flatten().unwrap_or_default().into_keys().collect()
     }
 
     /// Refuses a view where a manifest was asked for, and the reverse. `found` was opened at [`Self::viewed_as`].
@@ -108,8 +115,7 @@ impl ManifestPlace {
     /// The error for a view that is not there. It names those that are.
     pub fn no_view(&self, name: &ViewName) -> CorpusError {
         const MOST_NAMED: usize = 10;
-        let mut others = self.endings_beside(STEM).ok().flatten().unwrap_or_default();
-        others.sort();
+        let mut others = self.names_of_views();
         others.truncate(MOST_NAMED);
         let others =
             if others.is_empty() { String::new() } else { format!(" (it has {})", others.join(", ")) };

@@ -129,8 +129,12 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     let paths = &completed(&config.corpus, &recorded);
     let mut changed = ChangedJobs::default();
     if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
-        let read =
-            || indexing::outlasting_outages(|| false, || KeptChanges::read(&manifest, config.job.as_ref()));
+        // If the manifest is not there, the job waits for it later, where `status` can say so.
+        let attempt = || match KeptChanges::read(&manifest, config.job.as_ref()) {
+            Err(_) if manifest.is_shown_absent() => Ok(ChangedJobs::default()),
+            outcome => outcome,
+        };
+        let read = || indexing::outlasting_outages(|| false, attempt);
         changed = network.reject_callers_during(read)??;
         corpus.iter_mut().for_each(|corpus| corpus.allow_for(&args.job, &changed.all()));
     }
@@ -149,6 +153,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         config,
         corpus,
         knows_its_job: false,
+        has_indexed: false,
         is_supervised,
         moved_from: args.corpus.moved_from.place()?,
     };
@@ -190,6 +195,7 @@ struct MasterNode {
     corpus: Option<GivenCorpus>,
     /// The master's corpus has been held against a record.
     knows_its_job: bool,
+    has_indexed: bool,
     is_supervised: bool,
     moved_from: Option<ManifestPlace>,
     indexer: Indexer,
@@ -205,10 +211,12 @@ impl MasterNode {
         self.knows_its_job = saved.holder.record().is_some();
         let goes_by_the_corpus =
             self.config.launch.is_some() || self.config.job.is_none() && !self.knows_its_job;
-        if goes_by_the_corpus && self.config.expected.corpus.is_none() {
+        if goes_by_the_corpus && !self.has_indexed {
             self.config.expected.earlier_corpora = corpus.digests_under_earlier_versions();
             match corpus.index_or_recall() {
-                Ok(manifest) => self.config.expected.corpus = Some(manifest.digest()),
+                Ok(manifest) => {
+                    (self.config.expected.corpus, self.has_indexed) = (Some(manifest.digest()), true)
+                }
                 Err(error) if !may_be_the_corpus_of_a_job(&error) => {
                     return Err(Exit::Fatal(error.to_string()));
                 }
