@@ -9,6 +9,7 @@ from contextlib import closing
 import pytest
 
 from cluster import Nodes, wait_until
+from launches import assert_refused_by_all, train
 from recipes import TRAINER, command, launch
 from stored_changes import job_in
 from stored_state import EPOCH, moved_from, unpack
@@ -194,3 +195,21 @@ def test_a_stored_job_that_is_unpacked_elsewhere_opens_by_the_step_that_the_erro
     for flags in step, []:
         with job_in(tmp_path, "up", *flags) as job:
             assert slices_of(job.epoch(EPOCH)) == slices
+
+
+def test_the_advice_for_other_samples_names_the_takedowns(tmp_path, keys_in, refusal_of, folder, samples, path):
+    keys_in(0, "--manifest", path)
+    (folder / "new").write_text("new")
+    command("index", folder, "--manifest", tmp_path / "other").check_returncode()
+    assert "only the takedowns beside its own --manifest" in refusal_of("--manifest", tmp_path / "other")
+
+
+@pytest.mark.parametrize("line", [[], ["--manifest", "copy"], ["--manifest", "copy", "--moved-from", "typo"]])
+def test_replace_stops_nothing_for_a_line_that_would_leave_the_manifest(site, corpus, tmp_path, line):
+    command("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest").check_returncode()
+    shutil.copy(tmp_path / "manifest", tmp_path / "copy")
+    train(machines := site.launch("a", "--job", "ours", "--manifest", "manifest"), 0, corpus)
+    assert_refused_by_all(site.launch("a", "--job", "ours", "--replace", *line), "has not stopped")
+    train(machines, 1, corpus)
+    moving = ["--replace", "--manifest", "copy", "--moved-from", "manifest"]
+    train(site.launch("a", "--job", "ours", *moving), 2, corpus)

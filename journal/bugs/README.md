@@ -203,6 +203,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The drops of two sides made an impossible record](changes/united-drops-made-an-impossible-record.md)
 - [Three more ways in which `corpus add` mistook a copy](changes/three-more-ways-to-mistake-a-copy.md)
 - [Change files that could not be read counted as none](changes/unread-change-files-counted-as-none.md)
+- [A master vouched for a record that lacked a takedown](changes/a-master-vouched-for-a-record-that-lacked-a-takedown.md)
+- [Epochs were released past a silent store](changes/epochs-were-released-past-a-silent-store.md)
+- [A job moved to another manifest by accident](changes/a-job-moved-to-another-manifest-by-accident.md)
+- [A takedown beside an addition's manifest bound no job](changes/a-takedown-beside-an-addition-bound-no-job.md)
+- [A trial lowered a job's highest epoch](changes/a-trial-lowered-the-highest-epoch.md)
+- [Advice led to a job without its takedowns](changes/advice-led-to-a-job-without-its-takedowns.md)
 
 ## Masters and the job record
 
@@ -450,6 +456,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`status` named the wrong epoch under an offset](status/status-named-the-wrong-epoch.md)
 - [`status` understated progress](status/status-understated-progress.md)
 - [`status` left out some bytes between peers](status/peer-bytes-were-left-out.md)
+- [The wait for a paused master was hidden](status/a-paused-masters-wait-was-hidden.md)
 
 ## Upgrades
 
@@ -465,6 +472,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A blank master and `slice` missed an upgraded job's manifest in the cache](upgrades/an-upgraded-jobs-manifest-was-not-found.md)
 - [Damage in a record of 0.1.0 was believed](upgrades/damage-in-a-record-of-0-1-0.md)
 - [Unsealed records stalled an upgrade, or new credentials](upgrades/unsealed-records-stalled-an-upgrade.md)
+- [An upgraded job left its manifest](upgrades/an-upgraded-job-left-its-manifest.md)
+- [An unnamed job lost its record in etcd](upgrades/an-unnamed-job-lost-its-record-in-etcd.md)
+- [An unnamed job with a drop could not replace its master](upgrades/an-unnamed-job-with-a-drop-could-not-replace-its-master.md)
 
 ## Security and erasure
 
