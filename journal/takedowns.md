@@ -72,6 +72,8 @@ The check of promises found two more ways past such keys. A takedown that was ki
 
 ## A launch that leaves its manifest
 
+This is how 0.5.0 did it. A move is now [declared](the-place-is-in-the-record.md), which closes the wrong answer below.
+
 A launch with no `--manifest` used to erase the record's. The first fix looked there once, and went on if that place did not answer. The check of promises pointed out that an outage is just when a user drops the flag, and the place was then forgotten for good. A mistyped URL or a bare copy was not checked at all.
 
 Now any master whose `--manifest` is not the record's looks at the record's first, and all that is down there must be down at its own.
@@ -89,6 +91,8 @@ So an unmounted share, together with a copy that lacks a takedown, still gives a
 A master by hand that takes over running workers leads at once, and looks at the former place before its first release. If that does not answer it goes on, as a running job does in any outage.
 
 ## The look before a release
+
+This is how 0.5.0 did it. There is now [one kind of look, and a lease](one-gate-with-a-lease.md).
 
 A look must begin after the epoch is asked for. It could begin at the first member's request, and so hide behind the stragglers. It begins at the last one's, which costs at most one request, and also holds for a trainer that takes a request back. It overlaps with any wait for the slices.
 
@@ -139,7 +143,7 @@ A tester took down 990,000 of 2.4 million samples, and a relaunch on a new disk 
 ## Checks
 
 The check of promises has a round `takedowns`. We planted a bug, by which a release asks for no look (`watch_for_takedowns` left `wanted` as it was). Seed 11 then had 227 breaches of `corpus_is_kept` in its first job, and four tests failed. Without the bug that seed was clean, and so were six more jobs with the round, among them three on a view under etcd.
-The simulation has no files beside a manifest, so it does not have takedowns.
+The simulation got takedowns only [later](one-gate-with-a-lease.md#the-simulation).
 
 ## A master with no corpus
 

@@ -23,7 +23,6 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | A frozen command finishes a write as it wakes | [A short pause with no later launch](bugs/launches/a-cut-off-launch-overwrote-checkpoints.md). Its next instruction runs before any of ours, so only the checkpoints' store can fence it. | `test_with_etcd_an_earlier_launch_never_saves_after_its_successor` | `test_a_paused_command_that_is_woken_is_paused_again_at_once` |
 | An addition changes epochs that could not be noted | [A job that never reached them](bugs/changes/an-addition-rewrote-released-epochs.md). Nothing was written, and no store may stop an epoch. | `test_an_addition_changes_no_epoch_that_other_machines_could_not_note` | `test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_addition` |
 | A mistyped `--manifest` URL under `run`, on machines that are all new | [A job's first launch](a-missing-manifest-is-never-a-first-start.md#not-done), which writes its manifest at a URL that has none. | `test_new_machines_miss_no_drop_under_a_launch_with_a_mistyped_url` | `test_a_master_with_a_mistyped_manifest_exits` |
-| An old copy as `--manifest`, while the original's share is not mounted | [A manifest that has moved](takedowns.md#a-launch-that-leaves-its-manifest) with its files. | `test_an_old_copy_does_not_stand_in_for_a_share_that_is_not_mounted` | `test_a_job_takes_another_manifest_only_with_its_takedowns` |
 | A few old rows among new ones are added again | [New rows that equal old ones by chance](how-an-addition-knows-the-jobs-samples.md). They are the same bytes. | `test_a_copy_that_looks_like_chance_does_not_come_twice` | `test_old_rows_that_were_shuffled_among_new_ones_are_asked_about` |
 | Configurations share a few rows | The same. The card's own reader repeats them too. | `test_configurations_that_share_a_few_rows_are_refused` | `test_configurations_that_share_rows_are_refused` |
 | A dropped sample weighs in a batch of unequal fields | [A collator that keeps all](resumes-that-cannot-be-told-apart.md#a-collator-that-drops-samples), and gives the same shapes. | `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | `test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops` |

@@ -1,6 +1,8 @@
 """Commands reach the master that has the workers, and what a job says of itself is true."""
 
 import re
+import signal
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
@@ -116,3 +118,15 @@ def test_what_no_peer_was_to_keep_is_no_repair(up, tmp_path):
         in_parallel(read, cluster.epoch(epoch).values())
     first, second, *_ = cluster.status()["epochs"]
     assert max(it["repair_bytes"] / it["link_bytes"] for it in (first, second)) < 0.25
+
+
+def test_the_wait_for_a_paused_master_counts(up):
+    job = up(1)
+    job.epoch(0)
+    job.signal("m0", signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        asking = pool.submit(job.epoch, 1)
+        time.sleep(3)
+        job.signal("m0", signal.SIGCONT)
+        asking.result()
+    assert job.status()["epochs"][-1]["wait_s"] > 1.5

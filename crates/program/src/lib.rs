@@ -12,6 +12,7 @@ pub mod job_corpus;
 pub mod kept_changes;
 pub mod logging;
 pub mod mix_report;
+pub mod moves;
 pub mod nodes;
 pub mod other_jobs;
 pub mod pinning;

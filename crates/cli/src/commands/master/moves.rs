@@ -1,13 +1,10 @@
 //! Whether a job may go from the place that its record names to this master's `--manifest`.
-//!
-//! Nothing at either place can show that a manifest has moved, since a stale copy has the same files. So the two names
-//! must lead to one place, or the user says `--moved-from`.
 
 use std::{sync::Mutex, time::Instant};
 
 use reshuffle_master::{LEASE, LookFailure};
 use reshuffle_plan::grid::TakenDrops;
-use reshuffle_program::{pinning::ManifestPlace, takedowns::Takedowns};
+use reshuffle_program::{moves::objection_to_line, pinning::ManifestPlace, takedowns::Takedowns};
 
 use super::takedown_looks::{Outcome, failure_of, locked};
 
@@ -28,16 +25,8 @@ impl Move {
         home: &ManifestPlace,
         place: Option<&ManifestPlace>,
     ) -> Result<(), LookFailure> {
-        for named in self.moved_from.iter().chain(place) {
-            if is_one_place(named, home)? {
-                return Ok(());
-            }
-        }
-        let given = place.map_or("no --manifest".into(), |place| format!("--manifest {place}"));
-        Err(LookFailure::Refused(format!(
-            "this job keeps its takedowns and changes beside {home}, and the line has {given}; give --manifest {home}. \
-             If that has moved, with the files beside it, give its new place and --moved-from {home}"
-        )))
+        let objection = objection_to_line(home, place, self.moved_from.as_ref()).map_err(|it| failure_of(&it))?;
+        objection.map_or(Ok(()), |line| Err(LookFailure::Refused(line)))
     }
 
     /// Fails unless all that is down at `home` is among `ours`, which are down at the new place. A home that fails is
@@ -81,21 +70,4 @@ impl Move {
         }
         verdict
     }
-}
-
-/// Whether links, and the name of a manifest that was set aside, lead both to one file. It need not exist.
-fn is_one_place(one: &ManifestPlace, other: &ManifestPlace) -> Result<bool, LookFailure> {
-    let resolved = |place: &ManifestPlace| {
-        Ok(match place.home().map_err(|error| failure_of(&error))? {
-            ManifestPlace::Path(path) => {
-                let folder = path.parent().and_then(|it| it.canonicalize().ok());
-                folder
-                    .zip(path.file_name())
-                    .map_or(path.clone(), |(folder, name)| folder.join(name))
-                    .into_os_string()
-            }
-            url @ ManifestPlace::Url(_) => url.to_string().into(),
-        })
-    };
-    Ok(one.to_string() == other.to_string() || resolved(one)? == resolved(other)?)
 }
