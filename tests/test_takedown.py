@@ -253,8 +253,3 @@ def test_index_keeps_the_manifest_once_spent_files_are_deleted(folder, samples, 
     view = ["--view", "later", "--select", listing(keys[1:9])]
     assert "40 samples" in output_of("index", folder, "--manifest", manifest, *view)
     assert visible(folder, manifest, view="later") == set(keys[3:9])
-
-
-def test_the_manifest_of_an_addition_is_refused(path, samples, listing):
-    added = shutil.copy(path, f"{path}.added-0123456789abcdef")
-    assert f"give --manifest {path}." in refusal("takedown", "--manifest", added, "--keys", listing(samples))

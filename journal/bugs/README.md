@@ -206,7 +206,6 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A master vouched for a record that lacked a takedown](changes/a-master-vouched-for-a-record-that-lacked-a-takedown.md)
 - [Epochs were released past a silent store](changes/epochs-were-released-past-a-silent-store.md)
 - [A job moved to another manifest by accident](changes/a-job-moved-to-another-manifest-by-accident.md)
-- [A takedown beside an addition's manifest bound no job](changes/a-takedown-beside-an-addition-bound-no-job.md)
 - [A trial lowered a job's highest epoch](changes/a-trial-lowered-the-highest-epoch.md)
 - [Advice led to a job without its takedowns](changes/advice-led-to-a-job-without-its-takedowns.md)
 

@@ -25,7 +25,8 @@ impl Move {
         home: &ManifestPlace,
         place: Option<&ManifestPlace>,
     ) -> Result<(), LookFailure> {
-        let objection = objection_to_line(home, place, self.moved_from.as_ref()).map_err(|it| failure_of(&it))?;
+        let objection =
+            objection_to_line(home, place, self.moved_from.as_ref()).map_err(|it| failure_of(&it))?;
         objection.map_or(Ok(()), |line| Err(LookFailure::Refused(line)))
     }
 
