@@ -432,7 +432,9 @@ def test_files_that_are_only_named_like_copies_both_count(folder):
 def test_a_saved_dataset_holds_out_all_splits_beside_that_for_training(folder):
     for split in "train", "devel":
         write(folder, {f"{split}/state.json": {"_data_files": [{"filename": "0.arrow"}]}})
-        with pa.ipc.new_stream(folder / split / "0.arrow", (table := pa.table({"in": [split]})).schema) as file:
+        with pa.ipc.new_stream(
+            folder / split / "0.arrow", (table := pa.table({"in": [split]})).schema
+        ) as file:
             file.write_table(table)
     write(folder, {"dataset_dict.json": {"splits": ["train", "devel"]}})
     assert_refused(["index", folder], "devel/0.arrow", "held out", "dataset_dict.json")

@@ -103,7 +103,10 @@ def test_a_warning_to_every_process_of_the_batch_scripts_step_ends_none(tmp_path
 
 
 def test_the_batch_script_deletes_what_it_has_staged(tmp_path):
-    stand_ins = {"srun": 'shift 2; exec "$@"', "reshuffle": 'mkdir "${RESHUFFLE_STAGING:?}" && echo $RESHUFFLE_STAGING'}
+    stand_ins = {
+        "srun": 'shift 2; exec "$@"',
+        "reshuffle": 'mkdir "${RESHUFFLE_STAGING:?}" && echo $RESHUFFLE_STAGING',
+    }
     for name, script in stand_ins.items():
         (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
         (tmp_path / name).chmod(0o755)

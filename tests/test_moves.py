@@ -197,7 +197,9 @@ def test_a_stored_job_that_is_unpacked_elsewhere_opens_by_the_step_that_the_erro
             assert slices_of(job.epoch(EPOCH)) == slices
 
 
-def test_the_advice_for_other_samples_names_the_takedowns(tmp_path, keys_in, refusal_of, folder, samples, path):
+def test_the_advice_for_other_samples_names_the_takedowns(
+    tmp_path, keys_in, refusal_of, folder, samples, path
+):
     keys_in(0, "--manifest", path)
     (folder / "new").write_text("new")
     command("index", folder, "--manifest", tmp_path / "other").check_returncode()

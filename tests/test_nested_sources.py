@@ -37,7 +37,11 @@ def test_the_sources_have_tokens_of_one_width(folder: Path) -> None:
 
 @pytest.mark.parametrize(
     ("file", "link", "target"),
-    [("may/a.jsonl", "latest", "may"), ("may/a.jpg", "latest", "may"), ("a.jsonl", "latest.jsonl", "a.jsonl")],
+    [
+        ("may/a.jsonl", "latest", "may"),
+        ("may/a.jpg", "latest", "may"),
+        ("a.jsonl", "latest.jsonl", "a.jsonl"),
+    ],
 )
 def test_no_link_doubles_a_file_unasked(folder: Path, file: str, link: str, target: str) -> None:
     write(folder, {file: {"id": 1}})

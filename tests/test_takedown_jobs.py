@@ -91,9 +91,7 @@ def test_a_job_without_readers_is_refused_unless_its_view_blocks_them(
     assert set(keys) == set(list(samples)[2:])
 
 
-def test_a_release_costs_one_look_and_rides_out_a_short_outage(
-    up, store, folder, samples, url, take_down
-):
+def test_a_release_costs_one_look_and_rides_out_a_short_outage(up, store, folder, samples, url, take_down):
     job, keys = up(1, "--manifest", url, "--readers", 2, corpus=folder), list(samples)
     job.epoch(0)
     asked, is_back = [], threading.Event()
