@@ -28,7 +28,7 @@ fn take_down(job: &mut Job, sample: u64) {
 /// How many samples the first worker's record has dropped at the moment when `holds` comes true, if it does.
 fn dropped_once(job: &mut Job, seconds: u64, holds: impl Fn(&common::Worker) -> bool) -> Option<u64> {
     let has_come = job.run_until(seconds, |job| holds(&job.workers[0]));
-    has_come.then(|| job.workers[0].told.as_ref().unwrap().spec.changed_samples() as u64)
+    has_come.then(|| job.workers[0].told.as_ref().unwrap().spec.changed_samples())
 }
 
 fn dropped_for_a_new_trainer(job: &mut Job, seconds: u64) -> Option<u64> {

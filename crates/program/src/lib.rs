@@ -24,7 +24,7 @@ pub mod readers;
 pub mod security;
 pub mod settings;
 pub mod sharing;
-mod side_files;
+pub mod side_files;
 pub mod takedowns;
 mod takedowns_found;
 pub mod unchosen_eraser;
