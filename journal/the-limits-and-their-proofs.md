@@ -26,7 +26,6 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | `run` and its keeper are killed together, and the next launch is elsewhere | [A machine that has lost power](bugs/launches/a-killed-run-left-processes.md). Nothing of ours is left to run there. | `test_what_a_killed_run_and_its_keeper_have_left_does_not_save_after_a_launch_elsewhere` | `test_the_next_launch_kills_what_is_left_after_run_and_its_keeper_were_killed` |
 | An addition changes epochs that could not be noted | [A job that never reached them](bugs/changes/an-addition-rewrote-released-epochs.md). Nothing was written, and no store may stop an epoch. | `test_an_addition_changes_no_epoch_that_other_machines_could_not_note` | `test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_addition` |
 | A mistyped `--manifest` URL under `run`, on machines that are all new | [A job's first launch](a-missing-manifest-is-never-a-first-start.md#not-done), which writes its manifest at a URL that has none. | `test_new_machines_miss_no_drop_under_a_launch_with_a_mistyped_url` | `test_a_master_with_a_mistyped_manifest_exits` |
-| An old copy as `--manifest`, while the original's share is not mounted | [A manifest that has moved](takedowns.md#a-launch-that-leaves-its-manifest) with its files. | `test_an_old_copy_does_not_stand_in_for_a_share_that_is_not_mounted` | `test_a_job_takes_another_manifest_only_with_its_takedowns` |
 | A few old rows among new ones are added again | [New rows that equal old ones by chance](how-an-addition-knows-the-jobs-samples.md). They are the same bytes. | `test_a_copy_that_looks_like_chance_does_not_come_twice` | `test_old_rows_that_were_shuffled_among_new_ones_are_asked_about` |
 | Configurations share a few rows | The same. The card's own reader repeats them too. | `test_configurations_that_share_a_few_rows_are_refused` | `test_configurations_that_share_rows_are_refused` |
 | With no etcd, an earlier launch goes on beside one on new machines | [The only launch](what-a-launch-cannot-tell.md#an-earlier-launch-on-other-machines-with-no-etcd). The two share no node and no record. | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | `test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor` |
