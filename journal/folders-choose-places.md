@@ -12,13 +12,21 @@ A spare always calls first, so it displaced the only survivor, and a confirmed d
 
 | option | verdict |
 |---|---|
-| only sort the callers | The spare fills the launch before the survivor has been started. 38 of 300 seeds fail. |
+| only sort the callers | The spare fills the launch before the survivor has been started. 56 of 300 seeds fail. |
 | always seat a spare at the last call | Costs every relaunch with a spare 30 s. |
 | never begin on spares alone | A job must resume after losing any machines. The spare warns instead that drops are forgotten. |
 | remove a failed machine from the table | Its master is then called lost, and ballots pass over a ledger that lives. |
 | no matching by rank at all | Tried. A machine that was added under a rank of its own waited for a paused one, and took its name, which an existing test forbids. So while there is room, such a machine takes only a name that is free already. |
 
 **Cost.** A relaunch that seats a former spare begins 5 s later, or 30 s if under half of the folders have come. A survivor that comes later still is a spare, as it would be beside any new machine.
+
+**What a tester of this found.** The simulation judges none of these, and `rendezvous/tests.rs` now has each.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A member that was started again deleted its own samples. | The head called it a spare while it waited to hear from the others, and spares had just begun to delete theirs. | That wait makes no spare. |
+| A pause of 10 s on a nameless machine with the only master ended the launch. | The new table forgot such a machine after 10 s. | It is kept as long as any machine with a node. |
+| A replaced machine, back as a spare, displaced its successor after 5 s, as in 0.5.0. | Its folder counted as proof that the present holder had ended. | Only the holder's own folder does. |
 
 ## The simulation
 
@@ -32,5 +40,15 @@ Each of these was planted in the source by hand. The first five are the bugs of 
 
 | planted | seeds of 300 that fail |
 |---|---|
-PLANTS
+| callers are not sorted by their folders | 82 |
+| a spare is seated at once | 56 |
+| a failed machine keeps its name | 3 |
+| names are matched by rank | 7 |
+| a machine that missed the word does not start over | 2 |
+| a living master is called lost | 16 |
+| an end is clean beside a replaced machine | 4 |
+| an end is clean beside a silent machine | 19 |
+| a name's handovers are not counted | 213 |
+| a machine that is heard loses its place | 218 |
+
 It missed the clean end beside a replaced machine at first. Commands behind a cut ended with the others, and no launch of a fixed size got a replacement while its machine was only cut off. Both are drawn now.

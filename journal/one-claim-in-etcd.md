@@ -26,6 +26,12 @@ A tester showed five ways for an old command to overwrite a newer checkpoint, on
 Wrong guesses: a claim of *another* job under the same name made the next experiment wait with the wrong advice, until that was left to the check of the name.
 And the claim's client started a thread that could take `run`'s signals. Existing tests caught both.
 
+A tester of the claim found two more:
+
+- The launch that gives a job its first `--job` swapped only the key under the new name, so a lost machine of the unnamed launch saved for ever, as in 0.5.0. It now voids the former key too.
+- The swap came before the master had judged the line, so a `--replace` on new machines that was then refused ended both launches. `run` now makes the master's checks of the name and of `--manifest` first.
+  A refusal that only the master can make, such as of a `--moved-from` that leaves takedowns behind, still comes after the swap. To swap only once the launch leads would let two launches fight over ballots.
+
 ## What it costs
 
 Seconds from starting the line until an epoch is read. Three machines on loopback, three runs each, on five busy cores. 0.5.0 was a release build and this one a debug build, so only whole seconds count.

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from cluster import is_running, wait_until
+from cluster import is_running, output_of, wait_until
 from cluster.pids import Pid
 from launches import assert_refused_by_all, finish, train
 from open_bugs import bug_shows
@@ -191,6 +191,37 @@ def test_a_machine_without_etcd_is_kept_out_of_a_launch_that_has_it(site, etcd):
         "b", "--job", "j", "--launch-timeout", "5s", command=["true"], NNODES=2, NODE_RANK=1
     )
     assert_refused_by_all([unfenced], "--etcd ...")
+
+
+def test_the_launch_that_names_a_job_fences_the_unnamed_one(site, etcd, tmp_path):
+    head, other = site.launch("ab", "--etcd", etcd.url, "--masters", 2, command=saver("old"))
+    for machine in (head, other):
+        machine.await_line("ready")
+    other.nodes()["master"].send_signal(signal.SIGSTOP)
+    head.cut_power()
+    site.new_port()
+    start(site, "a", 0, etcd.url, saver("new"), "--replace", machines=1)
+    assert_no_old_save_follows(tmp_path, "new")
+
+
+@pytest.mark.parametrize("mistake", ["name", "manifest"])
+def test_a_launch_that_its_master_would_refuse_takes_no_claim(site, corpus, etcd, tmp_path, mistake):
+    output_of("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest")
+    flags, pinned = (
+        ["--etcd", etcd.url, "--etcd-job", "x", "--readers", 2],
+        ["--manifest", tmp_path / "manifest"],
+    )
+    train(job := site.launch("a", *flags, "--job", "j", *pinned), 0, corpus)
+    claim = etcd.value("/launch")
+    site.new_port()
+    wrong, advice = (
+        (["--job", "k", *pinned], "it has --job j")
+        if mistake == "name"
+        else (["--job", "j"], "give --manifest")
+    )
+    assert_refused_by_all(site.launch("b", *flags, *wrong, "--replace"), advice)
+    assert etcd.value("/launch") == claim
+    train(job, 1, corpus)
 
 
 def test_new_machines_wait_for_a_launch_that_etcd_has_just_forgotten(site, etcd, tmp_path):

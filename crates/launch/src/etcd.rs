@@ -3,14 +3,19 @@
 use std::time::Instant;
 
 use anyhow::{Result, bail};
+use reshuffle_master::identity::{Difference, Samples, Verdict};
 use reshuffle_plan::JobId;
+use reshuffle_program::{moves::objection_to_line, pinning::ManifestPlace};
 use reshuffle_shell::ledger::etcd::Etcd;
-use reshuffle_wire::{control::LaunchId, record::Decisions};
+use reshuffle_wire::{
+    control::LaunchId,
+    record::{Decisions, JobKey},
+};
 
 use super::{
     Launch,
     earlier::{Earlier, GONE_AFTER},
-    fence::rules,
+    fence::{Claimant, rules},
     masters::{self, Asker, Reply},
     rendezvous::protocol::{Job, LastLaunch, Predecessor, Preparation, Recorded, Start},
 };
@@ -69,7 +74,44 @@ impl Launch {
                  --new-job, which leaves the unnamed job as it is"
             );
         }
+        // The folders of a later launch may have a later record.
+        let record = found.as_ref().ok().and_then(|(record, _)| record.as_ref());
+        record
+            .filter(|it| !known_launches.contains(&it.roster.launch.id))
+            .map_or(Ok(()), |it| self.check_may_take_over(it))?;
         Ok(found)
+    }
+
+    /// Claims the job, on a machine that is to run one of its first masters. Returns what to wait for, if anything.
+    pub(super) fn claim_the_job(&self, claimant: &Claimant, start: &Start) -> Result<Option<String>> {
+        let awaited = claimant.take_over(start.claims_from)?;
+        let former_name = self.args.former_name_in_etcd(start.job.id).filter(|_| start.was_unnamed);
+        let (None, Some(name)) = (&awaited, former_name) else { return Ok(awaited) };
+        // The launch that has the job under its former name looks only there.
+        let (own, former) = (self.args.etcd_of(start.job.id)?, self.args.etcd_under(&name)?);
+        let outcome = decisions_in(&own).and_then(|record| {
+            let is_over = |id| start.follows.contains(&id) || record.is_none() && id < start.launch;
+            former.at_any_member(|etcd| etcd.void_claim(is_over))
+        });
+        Ok(outcome.err().map(|line| format!("etcd; {line}")))
+    }
+
+    /// Fails if this line's master would refuse the `record`. By then the claim would have ended the launch that wrote it.
+    fn check_may_take_over(&self, record: &Decisions) -> Result<()> {
+        let verdict =
+            self.args.request().judge_record(record.name.as_ref(), &JobKey::of(&record.spec), Samples::Same);
+        if let (Verdict::Unknown(Difference::Name), Some(name)) = (verdict, &record.name) {
+            bail!(
+                "the job record belongs to another job (it has --job {name}); give that, or another --etcd-job"
+            );
+        }
+        let Some(home) = record.home.as_deref().and_then(ManifestPlace::recorded_as) else { return Ok(()) };
+        // The master waits out a store that does not answer.
+        match objection_to_line(&home, self.args.manifest.as_ref(), self.args.moved_from.moved_from.as_ref())
+        {
+            Ok(Some(line)) => bail!(line),
+            _ => Ok(()),
+        }
     }
 
     /// What to wait for, if etcd has another job under the name. The job that this folder is about to give up goes

@@ -152,7 +152,7 @@ impl Launch {
             self.wait_while(&mut meeting.attendee, &record, is_taken)?;
         }
         if let Some(claimant) = Claimant::new(self, &start)? {
-            self.wait_while(&mut meeting.attendee, &record, || claimant.take_over(start.claims_from))?;
+            self.wait_while(&mut meeting.attendee, &record, || self.claim_the_job(&claimant, &start))?;
         }
         if start.succeeds_another {
             let awaited = format!("the worker of the machine that was {} to stop", start.worker);

@@ -12,6 +12,7 @@ pub type Handovers = BTreeMap<String, u32>;
 pub struct LaunchClaim {
     pub launch: LaunchId,
     /// The incarnation of its head. Launches that know nothing of each other may have one id, but not one head.
+    /// It is zero once the job has gone on under another name.
     pub head: u64,
     /// The size of the largest launch whose commands may still run. Its permits last longest.
     pub machines: u32,

@@ -387,6 +387,50 @@ fn a_launch_is_later_than_the_one_in_etcd_whatever_the_clock_says() {
     assert!(meeting.start_of(0).unwrap().launch > ahead);
 }
 
+/// Machines 0 to 2 train, and the head has just heard them. Also returns the folder of machine 2.
+fn a_full_launch() -> (Meeting, Option<LastLaunch>) {
+    let mut meeting = Meeting::new("2:3");
+    (0..3).for_each(|machine| meeting.arrive(machine));
+    meeting.pass(2, &[0, 1, 2], &prepared(2));
+    meeting.pass(2, &[0, 1, 2], &Stage::Running);
+    let folder = after(2, meeting.start_of(2).unwrap().launch.0, Vec::new()).last;
+    (meeting, folder)
+}
+
+#[test]
+fn a_member_that_is_back_is_never_called_a_spare() {
+    let (mut meeting, last) = a_full_launch();
+    meeting.say(3, &ToHead::Arrive(Arrival { last, ..arrival(3, "2:3") }.into(), None));
+    meeting.pass(6, &[0, 1, 3], &Stage::Running);
+    assert_eq!(meeting.start_of(3).unwrap().worker, "w2");
+    assert!(meeting.words_to(3).all(|word| word != SPARE));
+}
+
+#[test]
+fn the_folder_of_a_names_former_holder_does_not_show_that_its_successor_has_ended() {
+    let (mut meeting, last) = a_full_launch();
+    meeting.head.closed(meeting.now, LinkId(2), &mut meeting.out);
+    meeting.arrive(3);
+    meeting.pass(6, &[0, 1, 3], &Stage::Running);
+    meeting.say(4, &ToHead::Arrive(Arrival { last, ..arrival(4, "2:3") }.into(), None));
+    meeting.pass(3, &[0, 1, 3, 4], &Stage::Running);
+    meeting.pass(30, &[0, 1, 4], &Stage::Running);
+    assert_eq!(meeting.last_word_to(4), Some(SPARE));
+}
+
+#[test]
+fn a_machine_that_has_only_its_master_left_outlasts_a_pause() {
+    let with_a_workers_credentials = Arrival { may_run: Vec::new(), ..arrival(0, "1:2") };
+    let mut meeting = Meeting::headed_by("1:2", &with_a_workers_credentials);
+    meeting.say(0, &ToHead::Arrive(with_a_workers_credentials.into(), None));
+    meeting.arrive(1);
+    meeting.pass(2, &[0, 1], &prepared(1));
+    meeting.arrive(2);
+    meeting.pass(1, &[1], &Stage::Failed);
+    meeting.pass(60, &[0, 2], &Stage::Running);
+    assert_eq!([0, 2].map(|machine| meeting.start_of(machine).unwrap().worker), ["w0", "w1"]);
+}
+
 #[test]
 fn made_up_launches_do_not_crowd_out_those_that_were_ruled_out() {
     let mut meeting = Meeting::new("2:4");

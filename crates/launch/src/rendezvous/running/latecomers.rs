@@ -11,7 +11,7 @@ use super::{Participant, Running};
 use crate::rendezvous::{
     PLACE_WAS_TAKEN, SILENT_AFTER, assignment,
     caller::Caller,
-    protocol::{Arrival, FromHead, NodeKind, Outsiders, Roles, Stage, Start, Vigil},
+    protocol::{Arrival, FromHead, LastLaunch, NodeKind, Outsiders, Roles, Stage, Start, Vigil},
 };
 
 /// A machine keeps its place over a cut or a pause that is shorter than this.
@@ -25,6 +25,7 @@ const SILENCE_OUTLASTS_A_CUT_BY: Duration = Duration::from_secs(2);
 const LISTED_PREDECESSORS: usize = 64;
 
 const NEXT_LAUNCH: &str = "the launch that is running at the head to end";
+const ROLL_CALL: &str = "the head to hear from the other machines";
 const SILENT_MACHINE: &str = "a silent machine to come back, or to stay silent and give up its place";
 
 /// Whether a machine must give its place to a newcomer.
@@ -66,9 +67,10 @@ impl Running {
             return None;
         }
         let awaited = self.take_in(now, caller).err()?;
-        // A machine that comes once a command has ended is meant for the next launch.
-        let is_a_spare =
-            caller.is_a_spare() || caller.arrival.may_be_a_spare && self.is_full() && !self.is_ending();
+        // A spare deletes its samples, so a member that is back must not be called one. And a machine that comes once a
+        // command has ended is meant for the next launch.
+        let is_a_spare = caller.is_a_spare()
+            || caller.arrival.may_be_a_spare && awaited != ROLL_CALL && self.is_full() && !self.is_ending();
         Some(if is_a_spare {
             FromHead::Spare(Vigil { launch: Some(self.id()), command: self.head().command.clone() })
         } else {
@@ -129,9 +131,14 @@ impl Running {
         }
     }
 
-    fn has_the_folder_of(&self, machine: &Participant, arrival: &Arrival) -> bool {
+    /// What the newcomer's folder says of this launch, if it has had that machine's name in it.
+    fn as_namesake_of<'a>(&self, machine: &Participant, arrival: &'a Arrival) -> Option<&'a LastLaunch> {
         let last = arrival.last_launch_of(self.head().start.job.id);
-        last.is_some_and(|it| it.id == self.id() && it.worker == machine.start.worker)
+        last.filter(|it| it.id == self.id() && it.worker == machine.start.worker)
+    }
+
+    fn has_the_folder_of(&self, machine: &Participant, arrival: &Arrival) -> bool {
+        self.as_namesake_of(machine, arrival).is_some_and(|it| it.joining == machine.start.joining)
     }
 
     /// The machine whose name this newcomer takes, if any. Fails if that machine may yet be back.
@@ -201,7 +208,7 @@ impl Running {
         // It may be a machine that was here a moment ago, and whose name must not stay a member beside a new one.
         let is_in_doubt = |it: &Participant| !it.is_absent(now) && it.heard_at <= caller.arrived_at;
         if self.machines.values().any(is_in_doubt) {
-            return Err("the head to hear from the other machines");
+            return Err(ROLL_CALL);
         }
         let rival = self.rival_of(now, caller)?;
         let predecessor = self.predecessor_of(now, caller, rival)?;
@@ -218,7 +225,7 @@ impl Running {
         // One that has said that it leaves may still have a worker, of which the masters say that it should.
         let succeeds_another =
             predecessor.is_some_and(|it| !it.is_gone(now) || it.asks_to_leave_since.is_some());
-        let former_self = predecessor.filter(|it| self.has_the_folder_of(it, arrival));
+        let former_self = predecessor.filter(|it| self.as_namesake_of(it, arrival).is_some());
         let returns = is_elastic && former_self.is_some_and(|it| it.was_a_member(arrival));
         let is_removed = |it: &&Participant| {
             let Start { worker, joining, returns, .. } = &it.start;

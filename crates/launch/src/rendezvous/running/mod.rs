@@ -268,8 +268,7 @@ impl Running {
                 _ => machine.stage = caller.stage.clone(),
             }
         }
-        // One that has no name has finished, and leaves once the head is silent for seconds.
-        let is_done = |it: &Participant| it.is_gone(now) || now >= it.heard_at + 2 * SILENT_AFTER;
+        let is_done = |it: &Participant| it.is_gone(now) || now >= it.heard_at + self.patience.for_a_node;
         self.machines.retain(|_, it| it.has_its_name || !is_done(it));
         others
     }

@@ -9,6 +9,7 @@ use super::{
     Etcd,
     gateway::{from_base64, to_base64},
     has_value,
+    relatives::empty_if_denied,
 };
 
 pub(super) fn claim_in(value: &Value) -> Option<LaunchClaim> {
@@ -38,6 +39,16 @@ impl Etcd {
                 return Ok(Some(new));
             }
         }
+    }
+
+    /// Ends the permits of a launch that `is_over`, and names no other. It does nothing if this user of etcd is allowed
+    /// only another name's keys.
+    pub fn void_claim(&self, is_over: impl Fn(LaunchId) -> bool) -> Result<(), String> {
+        let void = |found: Option<&LaunchClaim>| {
+            let found = found.filter(|it| !it.is_clean && it.head != 0 && is_over(it.launch))?;
+            Some(LaunchClaim { head: 0, ..found.clone() })
+        };
+        empty_if_denied(self.change_claim(&[], void)).map(drop)
     }
 
     /// Empty unless this launch was the last to claim the job. With these it can be found while it has no leader.

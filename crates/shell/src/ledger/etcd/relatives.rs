@@ -97,6 +97,6 @@ fn names_in(keys: &[String]) -> impl Iterator<Item = &str> {
     BTreeSet::from_iter(keys.iter().filter_map(|key| Some(key.split_once('/')?.0))).into_iter()
 }
 
-fn empty_if_denied<T: Default>(answer: Result<T, String>) -> Result<T, String> {
+pub(super) fn empty_if_denied<T: Default>(answer: Result<T, String>) -> Result<T, String> {
     answer.or_else(|line| if line.contains("permission denied") { Ok(T::default()) } else { Err(line) })
 }
