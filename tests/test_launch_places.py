@@ -126,6 +126,19 @@ def test_a_replacement_whose_worker_cannot_call_is_not_made_a_member(network, co
     train(others, "2 w0 w1", corpus)
 
 
+def test_a_replacement_that_is_evicted_before_its_worker_has_called_is_taken_back(network, corpus):
+    flags = ["--masters", 2, "--evict-after", "15s"]
+    *others, lost = machines = network.launch("abc", *flags)
+    train(machines, 0, corpus)
+    network.sh("d", f"ip rule add dport {network.site.port} prohibit")
+    lost.cut_power()
+    replacement = network.start("d", *flags, NNODES=3, NODE_RANK=2, MASTER_ADDR="a")
+    wait_until(lambda: "w2" not in others[0].status()["members"], "it is evicted")
+    network.sh("d", f"ip rule del dport {network.site.port}")
+    wait_until(lambda: "w2" in others[0].status()["members"], "it is taken back")
+    train([*others, replacement], 1, corpus)
+
+
 def test_survivors_go_on_without_a_machine_whose_command_was_killed(site, corpus):
     *others, failed = machines = site.launch("abc", "--masters", 2)
     train(machines, 0, corpus)

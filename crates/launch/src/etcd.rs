@@ -3,14 +3,10 @@
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use reshuffle_master::identity::{Difference, Samples, Verdict};
 use reshuffle_plan::JobId;
 use reshuffle_program::{moves::objection_to_line, pinning::ManifestPlace};
 use reshuffle_shell::ledger::etcd::Etcd;
-use reshuffle_wire::{
-    control::LaunchId,
-    record::{Decisions, JobKey},
-};
+use reshuffle_wire::{control::LaunchId, record::Decisions};
 
 use super::{
     Launch,
@@ -98,9 +94,9 @@ impl Launch {
 
     /// Fails if this line's master would refuse the `record`. By then the claim would have ended the launch that wrote it.
     fn check_may_take_over(&self, record: &Decisions) -> Result<()> {
-        let verdict =
-            self.args.request().judge_record(record.name.as_ref(), &JobKey::of(&record.spec), Samples::Same);
-        if let (Verdict::Unknown(Difference::Name), Some(name)) = (verdict, &record.name) {
+        if let Some(name) =
+            record.name.as_ref().filter(|&it| self.args.job_name.name().is_some_and(|own| own != it))
+        {
             bail!(
                 "the job record belongs to another job (it has --job {name}); give that, or another --etcd-job"
             );

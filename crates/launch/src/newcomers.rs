@@ -36,13 +36,12 @@ impl Newcomers {
         };
 
         let (mut joining, mut returning) = (Vec::new(), Vec::new());
-        for machine in
-            roll.joined.iter().filter(|it| before.contains(&it.id) && !self.recorded.contains(&it.id))
-        {
+        for machine in roll.joined.iter().filter(|it| before.contains(&it.id)) {
             let name = &machine.worker;
             // The job would stand still for a new member whose worker has yet to call, or cannot.
             let is_due = status.members.contains(name) || live.contains(name);
-            if machine.returns {
+            // One that has yet to begin may have been evicted for its predecessor's silence.
+            if machine.returns || self.recorded.contains(&machine.id) {
                 if is_due && status.evicted.contains(name) && fits(name) {
                     returning.push(name.clone());
                 }

@@ -157,7 +157,7 @@ impl Master {
             .awaited_by_launch(now)
             .or_else(|| (!self.council.is_leading()).then(|| "a master to lead".into()))
             .or_else(|| {
-                let is_seated = is_member && director.knows_roster(&worker);
+                let is_seated = is_member && is_heard && director.knows_roster(&worker);
                 (!is_seated).then(|| "this machine's worker to be made a member".into())
             });
         let has_missed_the_epoch = director.trains_without(&worker);
