@@ -1,6 +1,7 @@
 """Workers on real file systems that are unlike the usual one, or whose device fails."""
 
 import contextlib
+import mmap
 import os
 import select
 import shutil
@@ -36,10 +37,10 @@ def move_to(folder, cluster, worker):
     return folder / worker
 
 
-def new_disk(cleanup, tmp_path, megabytes, *mkfs):
+def new_disk(cleanup, tmp_path, megabytes, *mkfs, options="defaults"):
     (tmp_path / "image").touch()
     os.truncate(tmp_path / "image", megabytes << 20)
-    cleanup.enter_context(mounted(tmp_path / "image", tmp_path / "disk", *mkfs))
+    cleanup.enter_context(mounted(tmp_path / "image", tmp_path / "disk", *mkfs, options=options))
     return tmp_path / "disk"
 
 
@@ -67,6 +68,37 @@ def test_a_worker_takes_its_room_where_none_can_be_set_aside(cleanup, up, tmp_pa
     )
     stat = data.stat()
     assert stat.st_size <= stat.st_blocks * 512
+
+
+def test_lanes_that_write_directly_share_no_large_block(cleanup, up, tmp_path):
+    """A cached write to a block that another lane is writing directly can put stale bytes over that one's."""
+    try:
+        disk = new_disk(cleanup, tmp_path, 400, "mkfs.xfs", "-q", "-b", "size=65536")
+    except subprocess.CalledProcessError:
+        pytest.skip("this kernel mounts no XFS whose blocks are larger than its pages")
+    corpus = write_corpus(tmp_path / "long", 300, 250_000)
+    cluster = up(3, "--transport", "peers", "--spare", 1, "--direct-writes-from", 1, corpus=tmp_path / "long")
+    for worker in cluster.named("worker"):
+        move_to(disk, cluster, worker)
+    for epoch in range(10):
+        assert_whole(cluster.epoch(epoch), corpus)
+    assert sum(it["payload_bytes"] + it["repair_bytes"] for it in cluster.status()["epochs"][2:]) == 0
+
+
+def test_the_read_back_asks_the_device_where_direct_reads_go_through_the_cache(cleanup, up, tmp_path):
+    disk = new_disk(cleanup, tmp_path, 64, "mkfs.ext4", "-q", "-b", "4096", options="data=journal")
+    corpus = write_corpus(tmp_path / "long", 10, 100_000)
+    cluster = up(1, corpus=tmp_path / "long")
+    move_to(disk, cluster, "w0")
+    cluster.epoch(0)
+    for flag in "--freeze", "--unfreeze":  # so that the journal is written to its final places
+        subprocess.run(["fsfreeze", flag, disk], check=True)
+    with (tmp_path / "image").open("r+b") as file, mmap.mmap(file.fileno(), 0) as image:
+        while (place := image.find(next(iter(corpus.values()))[20_000:20_016])) >= 0:
+            image[place : place + 16] = bytes(16)
+    cluster.epoch(1)
+    cluster.epoch(2)
+    assert cluster.worker_status("w0")["damaged_samples"] == 1
 
 
 @pytest.mark.parametrize(("file", "offset"), [("data", 500_000), ("index", 8192), ("header", 0)])

@@ -23,11 +23,11 @@ FIBMAP, DIRECT_IO, BIG_WRITES, PR_SET_PDEATHSIG = 1, 1, 32, 1
 
 
 @contextlib.contextmanager
-def mounted(image, folder, *mkfs):
+def mounted(image, folder, *mkfs, options="defaults"):
     """Makes a file system in `image` with the command `mkfs`, and mounts it on `folder`, which is made."""
     subprocess.run([*mkfs, image], check=True, capture_output=True)
     folder.mkdir()
-    subprocess.run(["mount", "-o", "loop", image, folder], check=True)
+    subprocess.run(["mount", "-o", f"loop,{options}", image, folder], check=True)
     try:
         with contextlib.suppress(FileNotFoundError):
             (folder / "lost+found").rmdir()

@@ -57,8 +57,29 @@ pub fn open(path: &Path, may_write: bool) -> io::Result<Option<File>> {
     let flags = libc::O_DIRECT | libc::O_NOFOLLOW;
     match File::options().read(true).write(may_write).custom_flags(flags).open(path) {
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(None),
-        opened => opened.map(Some),
+        // Some take the flag and go through the cache all the same, as ext4 does with `data=journal` or encryption.
+        opened => opened.map(|file| (alignment_bytes(&file) != Some(0)).then_some(file)),
     }
+}
+
+/// What direct I/O on the file must be aligned to, or zero if it has none. Absent if the kernel does not say.
+#[cfg(target_os = "linux")]
+fn alignment_bytes(file: &File) -> Option<u64> {
+    use rustix::fs::{AtFlags, StatxFlags, statx};
+    let found = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok()?;
+    (found.stx_mask & StatxFlags::DIOALIGN.bits() != 0).then_some(found.stx_dio_offset_align.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn alignment_bytes(_: &File) -> Option<u64> {
+    None
+}
+
+/// The unit in which the cache reads the file and writes it back, or a multiple. A direct write must cover whole ones, or a
+/// cached write to the rest of one could put stale bytes over it.
+pub fn page_bytes(file: &File) -> io::Result<u64> {
+    let block_bytes = rustix::fs::fstatvfs(file)?.f_bsize.max(alignment_bytes(file).unwrap_or(0));
+    Ok(block_bytes.max(rustix::param::page_size() as u64).max(BLOCK_BYTES).next_power_of_two())
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -52,6 +52,8 @@ struct Ground {
     tickets: u64,
     /// Samples with earlier tickets can no longer be put.
     first_valid_ticket: u64,
+    /// As of the last [`Store::lend_room`], and so no later than any write from now on.
+    round: Option<Round>,
     /// Room that samples have given back.
     returned: Vec<(u64, u64)>,
 }
@@ -70,6 +72,8 @@ struct Stock {
 struct Taken {
     extents: Extents,
     is_written: bool,
+    /// The sample's hash dates from then, however long its bytes lie on the disk before it is put.
+    round: Option<Round>,
 }
 
 /// A verified sample whose bytes are in the data file. Dropping it gives its room back.
@@ -131,8 +135,8 @@ impl Landing {
         }
         pieces.sort_unstable_by_key(|&(offset, _)| offset);
         let mut stretches = Stretch::of_sorted(&pieces);
-        let direct =
-            if disk.writes_directly() { split_off_whole_pages(&mut stretches, &padding) } else { Vec::new() };
+        let split = |page_bytes| split_off_whole_pages(&mut stretches, &padding, page_bytes);
+        let direct = disk.direct_page_bytes().map(split).unwrap_or_default();
         let is_cached = disk.write_stretches(&stretches).is_ok();
         padding.into_iter().for_each(|(departure, room)| self.ground().return_padding(departure, room));
         // No other sample has a byte in these pages, so lanes wait for the device side by side.
@@ -173,13 +177,15 @@ impl Landing {
 fn split_off_whole_pages<'a>(
     stretches: &mut Vec<Stretch<'a>>,
     padding: &[(Departure, (u64, u64))],
+    page_bytes: u64,
 ) -> Vec<Stretch<'a>> {
     let mut whole = Vec::new();
     for stretch in mem::take(stretches) {
         let padded_from = padding.iter().map(|&(_, room)| room).find(|(at, len)| at + len == stretch.end());
-        let Some(pages) =
-            whole_pages(&stretch.part(stretch.offset..padded_from.map_or(stretch.end(), |it| it.0)))
-        else {
+        let Some(pages) = whole_pages(
+            &stretch.part(stretch.offset..padded_from.map_or(stretch.end(), |it| it.0)),
+            page_bytes,
+        ) else {
             stretches.push(stretch);
             continue;
         };
@@ -214,7 +220,8 @@ impl Ground {
             left -= len.min(left);
         }
         stock.room_bytes -= label.size;
-        self.taken.insert(self.tickets, Taken { extents: extents.clone(), is_written: false });
+        self.taken
+            .insert(self.tickets, Taken { extents: extents.clone(), is_written: false, round: self.round });
         self.tickets += 1;
         Some((self.tickets - 1, extents))
     }
@@ -270,10 +277,11 @@ impl Store {
 
     /// Lends what the expected samples lack, if that much is free. A write may still be bound for room that is free, so
     /// none may be under way or begun.
-    pub fn lend_room(&mut self) {
+    pub fn lend_room(&mut self, round: Round) {
         assert!(!self.is_writing && self.batch.chunks.is_empty(), "room is lent only between writes");
         let landing = self.landing.clone();
         let mut ground = landing.ground();
+        ground.round = Some(round);
         self.take_back(mem::take(&mut ground.returned));
         for (&departure, stock) in &mut ground.stocks {
             let lacking = stock.expected_bytes.saturating_sub(stock.room_bytes);
@@ -315,17 +323,17 @@ impl Store {
     }
 
     /// As [`Self::put`]. The next write has only the sample's record to add.
-    pub fn put_landed(&mut self, sample: Landed, cohort: Cohort, round: Round) -> Result<(), Rejected> {
+    pub fn put_landed(&mut self, sample: Landed, cohort: Cohort) -> Result<(), Rejected> {
         assert!(!self.is_writing, "samples are placed only between writes");
         let mut ground = self.landing.ground();
         let is_valid = sample.ticket >= ground.first_valid_ticket;
         let taken = is_valid.then(|| ground.taken.remove(&sample.ticket)).flatten();
         drop(ground);
-        let extents = taken.ok_or(Rejected::NoRoom)?.extents;
+        let Taken { extents, round, .. } = taken.ok_or(Rejected::NoRoom)?;
         self.lent_bytes -= total_len(&extents);
         self.remove_any_copy_of(sample.label.record);
         self.keep_checksum(sample.label.record, sample.checksum.as_deref().copied());
-        self.hold(sample.label.clone(), extents, sample.original_size, cohort, Some(round))
+        self.hold(sample.label.clone(), extents, sample.original_size, cohort, round)
     }
 
     fn take_back(&mut self, extents: Vec<(u64, u64)>) {

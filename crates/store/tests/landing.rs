@@ -19,7 +19,7 @@ fn landed<const N: usize>(disk: &MemoryDisk, sizes: [usize; N]) -> (BlockingStor
     let mut store = open(disk);
     store.grow_to(10_000).unwrap();
     store.landing().expect((0..N as u64).map(|id| (SampleId(id).into(), COHORT, 2000)));
-    store.lend_room();
+    store.lend_room(Round::MIN);
     let verified = |(id, size)| {
         let (label, bytes) = sample(id, size);
         Verified::check(label, bytes::Bytes::from(bytes)).unwrap()
@@ -35,7 +35,7 @@ fn samples_land_end_to_end_and_are_held_only_once_they_are_put() {
     let (mut store, [first, too_long, second, dropped]) = landed(&disk, [1500, 2001, 1700, 900]);
     assert!(too_long.is_none() && dropped.is_some() && store.used_bytes() == 0);
     for sample in [first, second] {
-        store.put_landed(sample.unwrap(), COHORT, Round::MIN).unwrap();
+        store.put_landed(sample.unwrap(), COHORT).unwrap();
     }
     assert_eq!(store.extents_of(SampleId(2)).unwrap()[..], [(1500, 1700)]);
     drop(dropped);
@@ -46,10 +46,18 @@ fn samples_land_end_to_end_and_are_held_only_once_they_are_put() {
 }
 
 #[test]
+fn a_hash_dates_from_the_landing_however_late_its_sample_is_put() {
+    let (mut store, [sample]) = landed(&MemoryDisk::new(), [1500]);
+    store.lend_room(Round::MAX);
+    store.put_landed(sample.unwrap(), COHORT).unwrap();
+    assert_eq!(store.verified_in(SampleId(0)), Some(Round::MIN));
+}
+
+#[test]
 fn a_sample_whose_room_was_recalled_cannot_be_put() {
     let (mut store, [lost]) = landed(&MemoryDisk::new(), [1500]);
     put(&mut store, 7, 10_000);
-    assert!(store.put_landed(lost.unwrap(), COHORT, Round::MIN).is_err());
+    assert!(store.put_landed(lost.unwrap(), COHORT).is_err());
     assert!(store.verify(SampleId(7)) && store.free_bytes() == 0);
 }
 
@@ -59,7 +67,7 @@ fn a_failed_sync_costs_what_had_landed() {
     let (mut store, [doubtful]) = landed(&disk, [1500]);
     disk.fail_syncs(true);
     assert!(store.sync().is_err());
-    assert!(store.put_landed(doubtful.unwrap(), COHORT, Round::MIN).is_err());
+    assert!(store.put_landed(doubtful.unwrap(), COHORT).is_err());
     assert!(store.recall_all_room() && store.free_bytes() == 10_000);
 }
 
@@ -70,13 +78,13 @@ fn the_last_page_is_filled_with_zeros_and_the_next_sample_still_begins_in_it() {
     let mut store = open(&disk);
     store.grow_to(10_000).unwrap();
     store.landing().expect((0..3).map(|id| (SampleId(id).into(), COHORT, 2000)));
-    store.lend_room();
+    store.lend_room(Round::MIN);
     // The third sample's page reaches beyond the lent room.
     for (id, zeros) in [(0, 1500..4096), (1, 3000..4096), (2, 4500..4500)] {
         let (label, bytes) = sample(id, 1500);
         let verified = Verified::check(label, bytes::Bytes::from(bytes)).unwrap();
         let landed = store.landing().write(&disk, &[&verified]).pop().flatten().unwrap();
-        store.put_landed(landed, COHORT, Round::MIN).unwrap();
+        store.put_landed(landed, COHORT).unwrap();
         assert_eq!(store.extents_of(SampleId(id)).unwrap()[..], [(id * 1500, 1500)]);
         let mut file = [0; 10_000];
         disk.read_at(File::Data, 0, &mut file).unwrap();
@@ -99,7 +107,7 @@ fn lanes_that_write_side_by_side_keep_the_pages_that_they_share() {
         store.grow_to(SAMPLES * 203_000).unwrap();
         disk.set_len(File::Data, SAMPLES * 203_000).unwrap();
         store.landing().expect((0..SAMPLES).map(|id| (SampleId(id).into(), COHORT, 203_000)));
-        store.lend_room();
+        store.lend_room(Round::MIN);
         let (landing, land) = (store.landing().clone(), |landing: &Landing, id| {
             let (label, bytes) = sample(id, size_of(id));
             let verified = Verified::check(label, bytes::Bytes::from(bytes)).unwrap();
@@ -112,7 +120,7 @@ fn lanes_that_write_side_by_side_keep_the_pages_that_they_share() {
             };
             [0, 1, 2, 3].map(lane).map(|it| it.join().unwrap())
         });
-        landed.into_iter().flatten().for_each(|it| store.put_landed(it, COHORT, Round::MIN).unwrap());
+        landed.into_iter().flatten().for_each(|it| store.put_landed(it, COHORT).unwrap());
         for _ in ["as cached", "as the device has it"] {
             for id in 0..SAMPLES {
                 let (extents, mut found) = (store.extents_of(SampleId(id)).unwrap(), vec![0; size_of(id)]);

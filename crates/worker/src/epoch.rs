@@ -409,6 +409,11 @@ impl EpochState {
             {
                 self.target = None;
             }
+            // The ids of such a slice may go to other samples.
+            if matches!(&self.in_hand, InHand::Reading(held) if self.spec.adds_beyond(&payload.spec, held.epoch))
+            {
+                self.in_hand = InHand::Nothing;
+            }
             (self.numbering, self.spec) = (Numbering::of(run, &payload.spec), payload.spec);
             (self.job.roster, self.record_number) = (payload.roster, number);
             self.job.set_release(payload.release);
@@ -454,7 +459,7 @@ impl EpochState {
         let target =
             Target { spec: self.spec.clone(), release, readable, members, goal, leg, is_filling, origin };
         let lease = target.readable.as_ref().and_then(|release| self.lease_on(release));
-        // Trainers keep the plan that they read by, even if the job turns to a history with other changes.
+        // Trainers keep the plan that they read by, even if the job turns to a history with other drops.
         let is_being_read = matches!(self.in_hand, InHand::Reading(_)) && self.released().is_some();
         let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable)
             || !is_being_read && self.leased().is_some_and(|(_, old)| Some(old) != lease);

@@ -150,7 +150,7 @@ impl RecordKeeper {
         let new = patch.apply(self.holder.record())?;
         let Some(held) = self.holder.record().map(|held| &held.payload.spec) else { return Some(new) };
         let new = Some(new).filter(|new| held.is_same_job(&new.payload.spec))?;
-        self.has_lost_additions |= !new.payload.spec.additions().starts_with(held.additions());
+        self.has_lost_additions |= new.payload.spec.additions_shared_with(held) < held.additions().len();
         Some(new)
     }
 

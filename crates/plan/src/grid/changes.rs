@@ -294,6 +294,13 @@ impl JobSpec {
             || self.clone().with_drops_of(other, 0) != *self
     }
 
+    /// Whether this epoch or an earlier one reads an addition that another copy of the job's settings lacks.
+    pub fn adds_beyond(&self, other: &Self, epoch: Epoch) -> bool {
+        let Some(grid) = &self.grid else { return false };
+        let mut unshared = grid.added().skip(self.additions_shared_with(other));
+        unshared.any(|(source, _)| grid.first_epoch_of(source).is_some_and(|first| first <= epoch))
+    }
+
     /// How many of their first additions are of the same samples, wherever those were read.
     pub fn additions_shared_with(&self, other: &Self) -> usize {
         let [own, theirs] = [self, other].map(|it| {

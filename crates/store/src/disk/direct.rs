@@ -15,7 +15,7 @@ use std::{
 
 use reshuffle_direct::{HugePages, aio::Context};
 
-use super::interface::{DEVICE_BLOCK_BYTES, Stretch};
+use super::interface::Stretch;
 
 /// A shorter stretch goes through the cache, where it may be joined with the next before it is written out.
 const LEAST_BYTES: u64 = 64 << 10;
@@ -27,6 +27,7 @@ const SLOTS: usize = 4;
 #[derive(Debug)]
 pub struct DirectWrites {
     file: File,
+    page_bytes: u64,
     /// There are only as many as have ever written at once.
     idle: Mutex<Vec<Writer>>,
     /// The kernel has no asynchronous I/O for us, or the file system takes no such writes.
@@ -44,15 +45,15 @@ struct Writer {
 }
 
 /// The pages that lie wholly within the stretch, unless they are too few.
-pub fn whole_pages(stretch: &Stretch) -> Option<Range<u64>> {
-    let (start, end) = (stretch.offset.next_multiple_of(DEVICE_BLOCK_BYTES), stretch.end());
-    Some(start..end - end % DEVICE_BLOCK_BYTES).filter(|pages| pages.end >= pages.start + LEAST_BYTES)
+pub fn whole_pages(stretch: &Stretch, page_bytes: u64) -> Option<Range<u64>> {
+    let (start, end) = (stretch.offset.next_multiple_of(page_bytes), stretch.end());
+    Some(start..end - end % page_bytes).filter(|pages| pages.end >= pages.start + LEAST_BYTES)
 }
 
 impl DirectWrites {
     /// `file` is open for direct writes.
-    pub fn new(file: File) -> Self {
-        Self { file, idle: Mutex::default(), is_refused: AtomicBool::new(false) }
+    pub fn new(file: File, page_bytes: u64) -> Self {
+        Self { file, page_bytes, idle: Mutex::default(), is_refused: AtomicBool::new(false) }
     }
 
     /// Writes the [`whole_pages`] of each stretch. No request is under way when it returns, even after a failure.
@@ -60,7 +61,7 @@ impl DirectWrites {
         let idle = self.idle().pop();
         let writer = (!self.is_refused.load(Relaxed)).then(|| idle.or_else(Writer::new)).flatten();
         let outcome = writer.ok_or(io::ErrorKind::InvalidInput.into()).and_then(|mut writer| {
-            let outcome = writer.write(&self.file, stretches);
+            let outcome = writer.write(&self.file, stretches, self.page_bytes);
             self.idle().push(writer);
             outcome
         });
@@ -83,16 +84,17 @@ impl Writer {
         })
     }
 
-    fn write(&mut self, file: &File, stretches: &[Stretch]) -> io::Result<()> {
-        let mut outcome = stretches.iter().try_for_each(|stretch| self.begin(file, stretch));
+    fn write(&mut self, file: &File, stretches: &[Stretch], page_bytes: u64) -> io::Result<()> {
+        let mut outcome = stretches
+            .iter()
+            .try_for_each(|it| self.begin(file, it, whole_pages(it, page_bytes).unwrap_or_default()));
         while self.under_way.iter().any(Option::is_some) {
             outcome = outcome.and(self.wait().map(drop));
         }
         outcome
     }
 
-    fn begin(&mut self, file: &File, stretch: &Stretch) -> io::Result<()> {
-        let pages = whole_pages(stretch).unwrap_or_default();
+    fn begin(&mut self, file: &File, stretch: &Stretch, pages: Range<u64>) -> io::Result<()> {
         for start in pages.clone().step_by(REQUEST_BYTES) {
             let slot = self.under_way.iter().position(Option::is_none).map_or_else(|| self.wait(), Ok)?;
             let (first, mut len) = (slot * REQUEST_BYTES, 0);

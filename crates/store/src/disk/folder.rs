@@ -46,6 +46,8 @@ pub struct FolderDisk {
     files: [OpenFile; 2],
     /// The data file again, for reads and writes that go past the page cache, if the file system has those.
     direct_data: Option<fs::File>,
+    /// As [`reshuffle_direct::page_bytes`].
+    page_bytes: u64,
     /// From this length of the data file on, its writes go past the page cache too.
     direct_from_bytes: u64,
     /// Made when it is first wanted.
@@ -117,6 +119,7 @@ impl FolderDisk {
         Ok(Self {
             is_on_tmpfs: huge_pages::is_on_tmpfs(&files[File::Data as usize].handle),
             is_on_btrfs: hints::forbids_copy_on_write(&files[File::Data as usize].handle),
+            page_bytes: reshuffle_direct::page_bytes(&files[File::Data as usize].handle).map_err(unusable)?,
             dir,
             files,
             direct_data,
@@ -138,14 +141,14 @@ impl FolderDisk {
 
     /// Returns whether it has. After any failure all is written the usual way, which tells of the error if that lasts.
     fn write_whole_pages_directly(&self, stretches: &[Stretch]) -> bool {
-        let is_wanted =
-            |_: &_| stretches.iter().any(|it| direct::whole_pages(it).is_some()) && self.writes_directly();
+        let has_pages = |stretch| direct::whole_pages(stretch, self.page_bytes).is_some();
+        let is_wanted = |_: &_| stretches.iter().any(has_pages) && self.direct_page_bytes().is_some();
         let Some(file) = self.direct_data.as_ref().filter(is_wanted) else { return false };
         let writes = self.direct_writes.get_or_init(|| {
             // The kernel's read-ahead caches in large folios. One that had a page of a direct write, and was changed during
             // that write by another thread's cached one, could not be dropped.
             hints::read_no_further(self.handle(File::Data));
-            file.try_clone().ok().map(DirectWrites::new)
+            file.try_clone().ok().map(|file| DirectWrites::new(file, self.page_bytes))
         });
         writes
             .as_ref()
@@ -260,7 +263,7 @@ impl Disk for FolderDisk {
             return stretches.iter().try_for_each(|stretch| self.write_cached(stretch));
         }
         // The rest waits until now, since the kernel could not drop a cached page that was changed during a direct write.
-        stretches.iter().try_for_each(|stretch| match direct::whole_pages(stretch) {
+        stretches.iter().try_for_each(|stretch| match direct::whole_pages(stretch, self.page_bytes) {
             Some(pages) => [stretch.offset..pages.start, pages.end..stretch.end()]
                 .into_iter()
                 .try_for_each(|edge| self.write_cached(&stretch.part(edge))),
@@ -268,9 +271,9 @@ impl Disk for FolderDisk {
         })
     }
 
-    fn writes_directly(&self) -> bool {
+    fn direct_page_bytes(&self) -> Option<u64> {
         let is_long = || self.len(File::Data).is_ok_and(|len| len >= self.direct_from_bytes);
-        self.direct_data.is_some() && !self.is_on_tmpfs && is_long()
+        (self.direct_data.is_some() && !self.is_on_tmpfs && is_long()).then_some(self.page_bytes)
     }
 
     fn set_len(&self, file: File, len: u64) -> io::Result<()> {

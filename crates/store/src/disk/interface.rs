@@ -76,9 +76,9 @@ pub trait Disk: Send + Sync {
         stretches.iter().try_for_each(|it| self.write_at(File::Data, it.offset, &it.pieces.concat()))
     }
 
-    /// Whether the data file's writes go past the cache, as far as they are long and cover whole pages.
-    fn writes_directly(&self) -> bool {
-        false
+    /// Present if the data file's writes go past the cache, as far as they are long and cover whole pages of this size.
+    fn direct_page_bytes(&self) -> Option<u64> {
+        None
     }
 
     /// What a file gains is zeros, and takes up room at once.

@@ -215,7 +215,7 @@ impl SampleCache {
         if policy.erasure.take_due() {
             return Some(Task::Write(policy.store.begin_scrub()));
         }
-        policy.store.lend_room();
+        policy.store.lend_room(pipeline.checks.trust.round());
         let room_check_is_due = |it: &Reservation| it.room_check_at().is_some_and(|at| now >= at);
         if !room_check_is_due(reservation) {
             pipeline.place_blocks(now, policy, reservation);

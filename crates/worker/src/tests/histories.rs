@@ -12,6 +12,15 @@ fn without(dropped: &[u64]) -> JobSpec {
     spec.changed(&CorpusChange::Drop(dropped.iter().copied().map(SampleId).collect()), None).unwrap()
 }
 
+/// That job with no drop, and with one sample added from this epoch on.
+fn with_added(name: &str, digest: u8, not_before: u64) -> JobSpec {
+    let (flags, extends, read_as) = Default::default();
+    let addition = Addition { digest: [digest; 32], samples: 1, flags, extends, read_as };
+    let (name, weight, sizes) = (name.into(), Weight::ONE, SizeProfile::of(1, |_| 1));
+    let change = CorpusChange::Add { name, weight, sizes, addition, sources_before: 1, not_before };
+    without(&[]).changed(&change, None).unwrap()
+}
+
 fn releasing_epoch_7_of(spec: JobSpec) -> Stage {
     let mut stage = Stage::start(&disk_with_the_corpus_of(&spec), |_| false).unwrap();
     stage.record.payload.spec = spec;
@@ -96,11 +105,7 @@ fn a_worker_greets_its_relays_again_when_its_ids_come_to_mean_other_samples() {
     let mut stage = releasing_epoch_7_of(without(&[]));
     stage.order(Order::Relays(vec![RelayAddress { address: "r0".into(), incarnation: Incarnation(1) }]));
     for digest in [1, 2] {
-        let (flags, extends, read_as) = Default::default();
-        let addition = Addition { digest: [digest; 32], samples: 1, flags, extends, read_as };
-        let (name, weight, sizes) = ("news".into(), Weight::ONE, SizeProfile::of(1, |_| 1));
-        let change = CorpusChange::Add { name, weight, sizes, addition, sources_before: 1, not_before: 8 };
-        stage.record.payload.spec = without(&[]).changed(&change, None).unwrap();
+        stage.record.payload.spec = with_added("news", digest, 8);
         let (earlier, roster) = (stage.last_dialled(Role::Relay), stage.record.payload.roster.clone());
         stage.say(earlier, &FromRelay::Probed { number: 0 });
         stage.direct(Some(roster.at_version(u64::from(digest) + 1)), None, to_epoch_8());
@@ -108,5 +113,46 @@ fn a_worker_greets_its_relays_again_when_its_ids_come_to_mean_other_samples() {
         let hello = stage.sent_on(stage.last_dialled(Role::Relay)).next().unwrap();
         let numbering = Numbering::of(stage.record.run, &stage.record.payload.spec).id();
         assert_eq!(message::decode(hello), Ok(ToRelay::hello_worker(numbering, "w0".into(), None)));
+    }
+}
+
+/// A worker whose own record has that addition, and whose disk has its sample.
+fn holding_the_added_sample_of(spec: JobSpec) -> Stage {
+    let disk = releasing_epoch_7_of(spec.clone()).disk;
+    let mut store = BlockingStore::open(Box::new(disk.clone()), spec.id(), "w0", 7).unwrap();
+    store.put(&Label::of(SAMPLES.into(), "news/key", &[1]), &[1]).unwrap();
+    store.sync().unwrap();
+    let mut stage = Stage::start(&disk, |_| false).unwrap();
+    (stage.record.payload.spec, stage.record.number) = (spec, ballot(5));
+    stage.welcome();
+    stage.release_epoch_7(to_epoch_8());
+    stage
+}
+
+impl Stage {
+    fn turn_to(&mut self, spec: JobSpec) {
+        self.record.payload.spec = spec;
+        self.direct(Some(Roster::first(Membership::numbered(1).unwrap()).at_version(2)), None, to_epoch_8());
+    }
+}
+
+#[test]
+fn the_same_data_under_another_name_is_another_addition() {
+    for (name, is_kept) in [("news", true), ("other", false)] {
+        let mut stage = holding_the_added_sample_of(with_added("news", 1, 0));
+        stage.turn_to(with_added(name, 1, 0));
+        let store = stage.worker.storage.cache().unwrap().store();
+        assert_eq!(store.size_of(SampleId(SAMPLES.into())).is_some(), is_kept);
+    }
+}
+
+#[test]
+fn a_slice_ends_with_an_addition_that_it_reads() {
+    for (first_epoch, goes_on) in [(7, false), (8, true)] {
+        let mut stage = holding_the_added_sample_of(with_added("news", 1, first_epoch));
+        let holding = stage.hand_over_epoch_7();
+        stage.turn_to(with_added("news", 2, first_epoch));
+        let leased = stage.worker.state.as_ref().unwrap().leased().map(|it| it.1);
+        assert_eq!(leased == Some(holding.lease), goes_on);
     }
 }

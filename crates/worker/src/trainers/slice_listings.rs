@@ -3,6 +3,8 @@
 
 use std::mem;
 
+use reshuffle_wire::numbering::NumberingId;
+
 use super::listing::Listing;
 use crate::{
     cache::SampleCache,
@@ -15,6 +17,8 @@ pub struct SliceListings {
     new_list: NewList,
     released: Option<Listing>,
     coming: Option<Listing>,
+    /// What the ids of the coming slice meant at the last look.
+    numbering: NumberingId,
     /// Whether all of the coming slice was on the disk at the last look.
     has_arrived: bool,
     /// Whether the released slice was still being listed at the last look.
@@ -29,6 +33,7 @@ impl SliceListings {
             new_list,
             released: None,
             coming: None,
+            numbering: NumberingId::default(),
             has_arrived: false,
             is_scanning: false,
             long_slice_samples,
@@ -53,6 +58,9 @@ impl SliceListings {
 
     /// Turns to the slices that `state` has. Call it before trainers are answered.
     pub fn follow(&mut self, state: &EpochState, cache: &mut SampleCache) {
+        if !state.numbering.includes(mem::replace(&mut self.numbering, state.numbering.id())) {
+            self.coming = None;
+        }
         let new_list = self.new_list;
         let new = |plan: &SlicePlan, cache: &mut _| {
             Listing::new(plan.samples.clone(), plan.positions.clone(), new_list, cache)

@@ -30,7 +30,7 @@ pub struct Erasure {
     is_due: bool,
     is_under_way: bool,
     /// If the ids of added samples may have changed their meaning: the additions that the held ones are known to be of.
-    trusted_additions: Option<Vec<Addition>>,
+    trusted_additions: Option<Vec<(String, Addition)>>,
     had_unknown_additions: bool,
 }
 
@@ -104,10 +104,10 @@ impl Policy {
 
     /// Before a new plan: removes the added samples whose ids may have gone to others. Returns whether there can be such.
     pub fn follow_the_additions(&mut self, spec: &JobSpec) -> bool {
-        let (Some(grid), Some(trusted)) = (&spec.grid, &mut self.erasure.trusted_additions) else {
+        let Some(trusted) = self.erasure.trusted_additions.as_mut().filter(|_| spec.grid.is_some()) else {
             return false;
         };
-        let have_changed = mem::replace(trusted, grid.additions.clone()) != grid.additions;
+        let have_changed = mem::replace(trusted, spec.named_additions()) != *trusted;
         // Those of an addition that was overruled would take room that no plan allows for.
         let trusted_samples = if have_changed { spec.first_samples() } else { spec.sizes.samples() };
         let overruled = Vec::from_iter(records_beyond(trusted_samples, &self.store));

@@ -147,7 +147,7 @@ impl Policy {
                     self.lose(&[record]);
                 }
                 let is_put = self.take_room_for(landed.label())
-                    && self.store.put_landed(landed, self.plan.join_cohort(record), round).is_ok();
+                    && self.store.put_landed(landed, self.plan.join_cohort(record)).is_ok();
                 mark!("a sample that has landed is put", is_put);
                 mark!("a sample that has landed is lost", !is_put);
                 is_put
