@@ -179,6 +179,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Vetting is a crate of its own, and modules import in one direction](vetting-is-a-crate-of-its-own.md)
 - [Views](views.md)
 - [Takedowns](takedowns.md)
+- [One gate for takedowns, with a lease](one-gate-with-a-lease.md)
+- [The manifest's place is in the record, and moves only when told](the-place-is-in-the-record.md)
 
 ## Stores
 
@@ -212,6 +214,10 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Stages that reorder](stages-that-reorder.md)
 - [A peek on one rank](a-peek-on-one-rank.md)
 - [A resumed loop names its epoch](a-resumed-loop-names-its-epoch.md)
+- [Only the loop gives samples up](only-the-loop-gives-samples-up.md)
+- [A state is read from memory](a-state-is-read-from-memory.md)
+- [One wait for all](one-wait-for-all.md)
+- [Where two readings differ, raise](where-two-readings-differ.md)
 - [Bad samples](bad-samples.md)
 - [Mixes in a state](mixes-in-a-state.md)
 - [Frameworks commit at their step](frameworks-commit-at-their-step.md)

@@ -192,6 +192,12 @@ fn the_promises_hold_while_a_corpus_with_weights_or_rounds_changes() {
 }
 
 #[test]
+fn no_slice_misses_a_takedown_whatever_becomes_of_the_masters_and_the_manifests_store() {
+    let faults = faults_on_each_transport(reshuffle_sim::FIRST_TAKEDOWNS_SEED, 25);
+    assert!([Fault::TakeDown, Fault::ManifestOutage].iter().all(|it| faults.contains(it)));
+}
+
+#[test]
 fn the_promises_hold_with_rounds() {
     faults_on_each_transport(FIRST_ROUNDS_SEED, 40);
 }
@@ -255,7 +261,7 @@ fn seeds_that_once_failed_pass() {
         7_090_018_036, 7_095_002_272, 7_390_800_110, 8_081_006_229, 8_082_010_204, 8_093_000_202,
         8_093_000_332, 8_093_000_488, 10_140_049_317, 10_179_000_111, 10_390_041_320, 10_390_043_474,
         10_890_041_626, 10_890_044_231, 11_140_044_272, 11_220_004_292, 11_390_201_514, 11_890_047_340,
-        11_890_048_271, 14_191_011_769,
+        11_220_000_763, 11_890_048_271, 14_191_011_769,
         13_000_002_233, 13_000_002_780, 13_020_002_538, 13_181_005_147, 13_197_001_588, 13_320_002_430,
         13_400_000_102, 13_428_007_081, 13_430_001_203, 13_430_002_492, 13_442_009_424, 13_445_008_141,
         13_890_800_640, 14_000_007_139, 14_000_013_856, 14_000_019_302, 14_000_023_822, 14_390_201_673,
