@@ -5,6 +5,7 @@ import re
 import shutil
 import stat
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from html import unescape
@@ -12,7 +13,16 @@ from html import unescape
 import pytest
 
 import reshuffle
-from cluster import PATIENCE_S, Process, assert_whole, is_running, wait_until, write_corpus
+from cluster import (
+    PATIENCE_S,
+    Process,
+    assert_whole,
+    is_running,
+    launch_port,
+    run_reshuffle,
+    wait_until,
+    write_corpus,
+)
 
 
 def assert_blocked(cluster, trainer_at, epoch, *words):
@@ -109,6 +119,28 @@ def test_a_trainer_is_told_that_the_validation_part_does_not_fit_beside_its_slic
     cluster.nodes["w0"]["argv"] += ["--disk", 2_200_000]
     cluster.restart("w0")
     assert_told_of_the_disk(lambda: cluster.connect("w0").validation(0.3))
+
+
+def test_the_disk_that_is_asked_for_holds_the_slice_beside_the_validation_part(tmp_path):
+    for split, count in ("train", 100), ("val", 20):
+        write_corpus(tmp_path / "split" / split, count, 10_000)
+
+    def launch(disk):
+        flags = [
+            "--corpus",
+            tmp_path / "split",
+            "--validation",
+            "val",
+            "--dir",
+            tmp_path / "job",
+            "--disk",
+            disk,
+        ]
+        trainer = [sys.executable, "-c", "import reshuffle; reshuffle.connect().epoch(0)"]
+        return run_reshuffle("run", "--port", launch_port(), "--readers", 4, *flags, "--", *trainer)
+
+    needed = re.findall(r"needs (\d+) bytes", launch(100_000).stderr)[-1]
+    assert launch(needed).returncode == 0
 
 
 def test_a_worker_that_is_too_small_from_the_start_fails_at_once(up):

@@ -4,6 +4,7 @@ import errno
 import itertools
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -43,6 +44,25 @@ def test_workers_with_room_for_little_more_than_their_slices_go_on_and_save_agai
         assert bytes_in(cluster.run) < corpus_bytes * 12 // 10
         disks.set_capacity(cluster.run.resolve(), corpus_bytes * 4)
         wait_until(lambda: all(next_epoch_is_halved() for _ in range(4)), "the saving is back")
+
+
+def test_a_disk_that_cannot_hold_the_slice_blocks_the_job_until_it_has_room(
+    up, disks, large_corpus, tmp_path
+):
+    with up(1, corpus=tmp_path / "large", environment=disks.environment) as cluster:
+        cluster.kill("w0")
+        shutil.rmtree(folder_of(cluster, "w0"))
+        disks.set_capacity(cluster.run.resolve(), 5_000_000)
+        cluster.restart("w0")
+        with ThreadPoolExecutor() as pool:
+            parts = pool.submit(cluster.epoch, 0)
+            try:
+                blocked = wait_until(lambda: cluster.status()["next"]["blocked"], "the job is blocked")
+            finally:
+                disks.set_capacity(cluster.run.resolve(), 1 << 30)
+            assert_whole(parts.result(), large_corpus)
+        assert "make room" in blocked
+        wait_until(lambda: not cluster.status()["next"]["blocked"], "the job is blocked no longer")
 
 
 def test_side_information_makes_way_for_the_slice_of_another_worker(up, disks, large_corpus, tmp_path):

@@ -107,9 +107,9 @@ impl Landing {
         }
     }
 
-    /// Whether any thread is in [`Self::write`].
-    pub fn is_writing(&self) -> bool {
-        self.ground().taken.values().any(|taken| !taken.is_written)
+    /// A number for the longest that any thread has been in [`Self::write`]. Absent if none is.
+    pub fn oldest_write(&self) -> Option<u64> {
+        self.ground().taken.iter().find(|(_, taken)| !taken.is_written).map(|(&ticket, _)| ticket)
     }
 
     /// Blocks. Writes those of the samples that are expected and have room. After a failure none has landed. The

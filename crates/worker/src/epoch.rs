@@ -637,7 +637,10 @@ impl EpochState {
                 return Ok(share);
             }
             let least_bytes = share.slice().map(least_size).fold(validation_bytes, u64::saturating_add);
-            self.disk_shortfall(least_bytes).map_or(Ok(share), Err)
+            let Some(line) = self.disk_shortfall(least_bytes) else { return Ok(share) };
+            // Before any goal the share has no slice, and the advice must allow for one.
+            let ample_bytes = self.spec.ample_disk(self.job.roster.members.count()).max(least_bytes);
+            Err(self.disk_shortfall(ample_bytes).filter(|_| share.slice().next().is_none()).unwrap_or(line))
         });
         self.shortfall = share.as_ref().err().cloned();
         if let Some(line) = &self.shortfall {

@@ -85,6 +85,8 @@ pub struct Worker {
     /// What the parts last asked of the cache.
     demands: Demands,
     last_report: WorkerReport,
+    /// While trainers wait for a disk that has a problem: how many samples of the slice it holds, and since when.
+    held_up_by_the_disk: Option<(u32, Time)>,
     /// The last checkpoint that this master was sent.
     checkpoint_sent: Option<CheckpointId>,
     /// Whom the master is waiting for, to pass on to trainers.
@@ -145,6 +147,7 @@ impl Worker {
             trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of, discards),
             demands: Demands::default(),
             last_report: WorkerReport::default(),
+            held_up_by_the_disk: None,
             checkpoint_sent: None,
             waiting_for: String::new(),
             eraser: None,
@@ -481,6 +484,7 @@ impl Machine for Worker {
         while let Some(done) = self.pool.finished() {
             self.finish_task(now, done, out);
         }
+        self.pool.follow_lanes(self.storage.cache().and_then(|it| it.store().landing().oldest_write()));
         let parts_due = self.advance(now, out);
         if let Some(state) = &self.state {
             self.trainers.count_read_wait(now, state);

@@ -1,5 +1,7 @@
 //! What the worker says of itself: to the master, and to trainers that wait.
 
+use std::time::Duration;
+
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{Membership, Portion, ReadingOrder};
 use reshuffle_wire::{
@@ -11,6 +13,9 @@ use reshuffle_wire::{
 
 use super::Worker;
 use crate::{cache::SampleCache, epoch::EpochState, trainers::TrainerSessions};
+
+/// A disk's problem needs an operator once it has let no sample in for so long, while trainers wait.
+const BLOCKED_BY_THE_DISK_AFTER: Duration = Duration::from_secs(10);
 
 impl Worker {
     /// Reports to the master: at once if it acts on what has changed, and otherwise with the next heartbeat.
@@ -27,6 +32,7 @@ impl Worker {
         {
             self.master.send(&ToMaster::Checkpoint(checkpoint), out);
         }
+        self.time_the_wait_for_the_disk(now);
         let report = self.status(now);
         if report.asking.is_some() {
             self.trainers.record_check.note_reported_ask();
@@ -88,14 +94,27 @@ impl Worker {
         problem.or_else(|| self.pool.problem()).or_else(|| self.record.problem(now))
     }
 
+    fn time_the_wait_for_the_disk(&mut self, now: Time) {
+        let cache = self.storage.cache();
+        let is_awaited = || match cache {
+            Some(cache) => self.stalls_reads() || self.asking().is_some() && !cache.is_ready(),
+            None => self.trainers.has_waiters(),
+        };
+        let is_held_up = self.disk_problem(now).is_some() && is_awaited();
+        let held = cache.map_or(0, |cache| cache.plan().slice_progress().0);
+        let unchanged = self.held_up_by_the_disk.filter(|&(before, _)| held <= before);
+        self.held_up_by_the_disk = is_held_up.then(|| unchanged.unwrap_or((held, now)));
+    }
+
+    fn stalls_reads(&self) -> bool {
+        self.trainers.is_read_waiting() || self.validation.has_waiters()
+    }
+
     fn breakdown(&self, now: Time) -> Option<Breakdown> {
         let unreachable =
             || self.receiver.upstream.is_out_of_reach(now).then_some(BreakdownCause::Unreachable);
         let cause = self.disk_problem(now).map(|_| BreakdownCause::Disk).or_else(unreachable)?;
-        Some(Breakdown {
-            cause,
-            stalls_reads: self.trainers.is_read_waiting() || self.validation.has_waiters(),
-        })
+        Some(Breakdown { cause, stalls_reads: self.stalls_reads() })
     }
 
     fn status(&self, now: Time) -> WorkerReport {
@@ -129,7 +148,10 @@ impl Worker {
                 .or_else(|| self.disk_problem(now))
                 .or_else(|| self.receiver.upstream.problem(now)),
             breakdown: self.breakdown(now),
-            is_blocked: shortfall.is_some(),
+            is_blocked: shortfall.is_some()
+                || self
+                    .held_up_by_the_disk
+                    .is_some_and(|(_, since)| now >= since + BLOCKED_BY_THE_DISK_AFTER),
             unicast_cause: self.receiver.upstream.unicast_cause(),
             has_handed_out: self.trainers.has_handed_out,
             is_starved: cache.is_some_and(|cache| cache.is_starved(now)),

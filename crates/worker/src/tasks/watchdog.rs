@@ -14,6 +14,8 @@ pub struct Watchdog {
     now: Time,
     /// For each [`Access`]: how many tasks are under way, and when one last ended or the first began.
     under_way: [(usize, Time); Access::KINDS],
+    /// The [oldest write](reshuffle_store::Landing::oldest_write) of a lane, and since when it has been that.
+    lane_write: Option<(u64, Time)>,
     /// How many tasks on its own samples have ended. Room checks do not count, since an idle worker makes them too.
     pub cache_tasks: u64,
 }
@@ -67,16 +69,23 @@ impl Access {
 
 impl Watchdog {
     pub fn new(pool: Box<dyn DiskPool>) -> Self {
-        Self { pool, now: Time::ZERO, under_way: Default::default(), cache_tasks: 0 }
+        Self { pool, now: Time::ZERO, under_way: Default::default(), lane_write: None, cache_tasks: 0 }
     }
 
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
     }
 
+    /// Lanes write to the disk themselves, with no task.
+    pub fn follow_lanes(&mut self, oldest_write: Option<u64>) {
+        let known = self.lane_write.filter(|&(write, _)| Some(write) == oldest_write);
+        self.lane_write = known.or(oldest_write.map(|write| (write, self.now)));
+    }
+
     /// What is wrong with the disk, and the remedy.
     pub fn problem(&self) -> Option<String> {
-        let hangs = self.under_way.iter().any(|&(tasks, since)| tasks > 0 && self.now >= since + HANGS_AFTER);
+        let tasks = self.under_way.iter().filter(|&&(tasks, _)| tasks > 0).map(|&(_, since)| since);
+        let hangs = tasks.chain(self.lane_write.map(|it| it.1)).any(|since| self.now >= since + HANGS_AFTER);
         hangs.then(|| format!("has waited over {} s for its disk; check the disk", HANGS_AFTER.as_secs()))
     }
 }
@@ -105,5 +114,27 @@ impl DiskPool for Watchdog {
             self.under_way[access as usize] = (self.under_way[access as usize].0 - 1, self.now);
         }
         Some(done)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshuffle_store::MemoryDisk;
+
+    use super::*;
+    use crate::tasks::InlinePool;
+
+    #[test]
+    fn a_lane_hangs_only_if_one_write_lasts() {
+        let hangs = |writes: [Option<u64>; 3]| {
+            let mut watchdog = Watchdog::new(Box::new(InlinePool::new(MemoryDisk::new())));
+            for (step, write) in (0..).zip(writes) {
+                watchdog.set_time(HANGS_AFTER / 2 * step);
+                watchdog.follow_lanes(write);
+            }
+            watchdog.problem().is_some()
+        };
+        assert!(hangs([Some(1); 3]));
+        assert!(!hangs([Some(1), Some(2), Some(2)]) && !hangs([Some(1), Some(1), None]));
     }
 }

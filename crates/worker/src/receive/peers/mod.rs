@@ -534,7 +534,7 @@ impl Exchange {
     fn end_visits(&mut self, now: Time, pacer: &Pacer, cache: &mut SampleCache, out: &mut Outbox) {
         let waited = now.saturating_sub(mem::replace(&mut self.polled_at, now)).min(LONGEST_TURN);
         // While the cache is full, or a lane waits for the disk, it is we who do not read.
-        let is_reading = !cache.pipeline.is_full() && !cache.store().landing().is_writing();
+        let is_reading = !cache.pipeline.is_full() && cache.store().landing().oldest_write().is_none();
         for visit in self.visits.values_mut() {
             let speed = self.speeds.of(&visit.owner.name);
             if visit.awaits_owner() && is_reading {
