@@ -637,10 +637,7 @@ impl EpochState {
                 return Ok(share);
             }
             let least_bytes = share.slice().map(least_size).fold(validation_bytes, u64::saturating_add);
-            let Some(line) = self.disk_shortfall(least_bytes) else { return Ok(share) };
-            // Before any goal the share has no slice, and the advice must allow for one.
-            let ample_bytes = self.spec.ample_disk(self.job.roster.members.count()).max(least_bytes);
-            Err(self.disk_shortfall(ample_bytes).filter(|_| share.slice().next().is_none()).unwrap_or(line))
+            self.disk_shortfall(least_bytes).map_or(Ok(share), Err)
         });
         self.shortfall = share.as_ref().err().cloned();
         if let Some(line) = &self.shortfall {
@@ -720,11 +717,16 @@ impl EpochState {
     /// What to tell the operator if a fixed `--disk` is less than so many bytes.
     pub fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
         let disk = self.disk.fixed_bytes().filter(|&disk| disk < slice_bytes)?;
-        let and = if self.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
+        let workers = self.job.roster.members.count();
+        // The validation part alone may be too much, as before any goal. The advice must allow for a slice too.
+        let (slice_bytes, and) = match self.spec.sizes.validation_ids().is_empty() {
+            true => (slice_bytes, ""),
+            false => (slice_bytes.max(self.spec.ample_disk(workers)), " and its validation part"),
+        };
         Some(format!(
             "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
              restart it with more, or add workers{}",
-            self.spec.flags_that_fit(disk, self.job.roster.members.count())
+            self.spec.flags_that_fit(disk, workers)
         ))
     }
 
