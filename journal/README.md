@@ -62,6 +62,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Refill from peers](refill-from-peers.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
+- [What a sample id means](what-an-id-means.md): links and disks that outlive a job or one of its additions
 - [Lanes](lanes.md)
 - [Warm lanes](warm-lanes.md): where a worker spends its CPU on long samples, the cipher, and checksums for reading back
 

@@ -188,6 +188,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
 - [A trial cost a job its changes](changes/a-trial-cost-a-job-its-changes.md)
 - [A slow change went to the next job](changes/a-slow-change-went-to-the-next-job.md)
+- [A new job took the last one's samples for others](changes/a-new-job-took-the-last-ones-ids.md)
+- [A worker kept an addition that was not the job's](changes/a-worker-kept-an-addition-that-was-not-the-jobs.md)
+- [A sender kept a change that its job had lost](changes/a-sender-kept-a-lost-change.md)
 - [An addition brought tokens of another width](changes/an-addition-of-wider-tokens.md)
 - [An addition overlooked shards that were rewritten at the same size](changes/an-addition-overlooked-rewritten-shards.md)
 - [An addition overlooked a rewritten Parquet file](changes/an-addition-overlooked-a-rewritten-table.md)
@@ -381,6 +384,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Messages that grew with the job](workers/messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](workers/a-request-taken-back.md)
 - [A worker held three times its backlog in blocks](workers/blocks-outside-the-backlog.md)
+- [Direct writes lost samples on blocks over 4 KiB](workers/direct-writes-on-large-blocks.md)
+- [An epoch began on old damage, in two ways](workers/an-epoch-began-on-old-damage.md)
+- [A hung disk was not named, a full one did not block, and an advised one was too small](workers/disks-that-were-not-named.md)
 - [A sample that no sender could read starved the fetches behind it](workers/an-unreadable-sample-starved-fetches.md)
 - [A replaced worker starved its successor](workers/a-replaced-worker-starved-its-successor.md)
 - [A worker on a larger folder stayed over its `--disk`](workers/a-larger-folder.md)
@@ -417,6 +423,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Slow blocks were taken for silence](transports/slow-blocks-taken-for-silence.md): narrow links, slow ports, and peers with no `--rate`
 - [Without multicast the rate fell to 1 Mbit/s](transports/no-multicast-stalls-the-link.md): noise in the measure of loss
 - [Congestion passed for a loss that no cut cures](transports/congestion-was-put-up-with.md): other senders hid a sender's cuts
+- [Another job's nodes joined a data link](transports/another-jobs-nodes-joined-a-data-link.md)
 - [Listening at the wrong address](transports/listening-at-the-wrong-address.md): a standby's route, and a machine's old address
 - [A sender that could not read kept its work](transports/a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
 - [Healthy owners were given up](transports/healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
