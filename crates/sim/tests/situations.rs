@@ -174,7 +174,7 @@ situations! {
         "the job has no faults",
         "a worker that reads have made unready does not hold the next round back";
     a_launch_takes_effect_only_with_the_promise_of_every_ledger:
-        14_191_013_882, "a launch waits for a ledger's promise";
+        14_191_013_994, "a launch waits for a ledger's promise";
     the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade:
         13_441_005_515, "a job whose history has forked is upgraded";
     reads_in_file_order_wait_no_longer_than_the_pass:
