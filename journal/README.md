@@ -178,6 +178,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Reading without a job](reading-without-a-job.md)
 - [Vetting is a crate of its own, and modules import in one direction](vetting-is-a-crate-of-its-own.md)
 - [Views](views.md)
+- [Only `index` writes a manifest](only-index-writes-a-manifest.md)
+- [One door to the manifest's place](one-door-to-the-manifests-place.md)
 - [Takedowns](takedowns.md)
 - [One gate for takedowns, with a lease](one-gate-with-a-lease.md)
 - [The manifest's place is in the record, and moves only when told](the-place-is-in-the-record.md)

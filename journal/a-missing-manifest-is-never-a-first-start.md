@@ -45,7 +45,7 @@ A job used to write its first note just after its first release. Two tests that 
 ## Not done
 
 - **To read the record's place too, when a master has another manifest that exists.** Two jobs with one name and the same settings are parted by giving each a copy of the manifest. That look would join them again. So a copy without the files beside it is a place with no changes, and the guide says so.
-- **A mistyped URL under `run` on machines that are all new** is still a first start, since the README's line writes the manifest there.
+- **A mistyped URL under `run` on machines that are all new** was still a first start, until [only `index` wrote a manifest](only-index-writes-a-manifest.md).
 - **A job that is founded with no `--manifest` at all** is stopped only by a sender that has it and has read the change. So `missed_changes.rs` stays.
 
 **Cost.** A new job that is started by hand needs `reshuffle index` first. Each look at a URL takes one more request.

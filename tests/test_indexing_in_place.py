@@ -33,6 +33,20 @@ def test_a_grown_corpus_keeps_its_takedowns_its_views_and_its_jobs(
     assert keys_of(up(1, "--manifest", former, "--readers", 2, corpus=folder), 0) == {blocked, *rest}
 
 
+def test_a_job_is_told_where_its_manifest_has_gone(
+    tmp_path: Path, folder: Path, samples: Samples, manifest: str, take_down: TakeDown
+) -> None:
+    gone, *rest = samples
+    flags = ["--job", "ours", "--corpus", folder, "--readers", 2, "--manifest"]
+    launch(tmp_path, [0], *flags, manifest, machines=1)
+    (folder / "class0/new").write_text("new")
+    output_of("index", folder, "--manifest", manifest)
+    take_down(manifest, [gone])
+    line = refusal("run", "--dir", tmp_path / "m0", *flags, manifest, "--", "true")
+    former = line.partition("give --manifest ")[2].partition(". ")[0]
+    assert set(launch(tmp_path, [1], *flags, former, machines=1)[0][0][0]) == set(rest)
+
+
 def test_a_link_is_never_replaced_and_has_its_targets_views(
     tmp_path: Path, folder: Path, samples: Samples, path: Path, listing: Listing, take_down: TakeDown
 ) -> None:

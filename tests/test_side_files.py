@@ -82,6 +82,16 @@ def test_a_file_that_is_seen_and_may_not_be_read_is_not_absent(
         reshuffle.open(folder, url)
 
 
+def test_keys_that_see_a_takedown_and_no_witness_are_refused_whatever_is_said(
+    folder: Path, samples: Samples, store: Any, url: str, take_down: TakeDown, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    take_down(url, list(samples)[:1])
+    store.interfere = lambda it: it.path not in ("/job", "/job.takedown-1") and (403, b"")
+    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+    with pytest.raises(reshuffle.Error, match="let them read all"):
+        reshuffle.open(folder, url)
+
+
 @pytest.mark.parametrize("heeds", ["no-cache", "a query", "nothing"])
 def test_a_cache_hides_no_takedown(
     folder: Path, samples: Samples, store: Any, url: str, take_down: TakeDown, heeds: str

@@ -190,7 +190,7 @@ def test_a_witness_shows_a_takedown_though_an_earlier_one_was_killed_before_its_
     take_down(url, list(samples)[1:2])
     allow(store, "made-")
     monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
-    with pytest.raises(reshuffle.Error, match=r"takedown-1.*let these keys read"):
+    with pytest.raises(reshuffle.Error, match=r"takedown-1.*let them read all"):
         reshuffle.open(folder, url)
 
 

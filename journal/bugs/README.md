@@ -137,6 +137,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Corpora and stores
 
 - [Held-out data was trained on](corpus/held-out-data-was-trained-on.md)
+- [With no manifest, a loader's process read a changed file](corpus/a-loaders-process-read-a-changed-file.md)
+- [With a manifest at a URL, a resume waited for a corpus that was down](corpus/a-resume-waited-for-its-corpus.md)
+- [A weak ETag that turned strong was taken for a change](corpus/a-weak-etag-turned-strong.md)
 - [Files that the format had dropped were samples](corpus/stale-files-were-samples.md)
 - [An `--exclude` inside another was refused](corpus/an-exclusion-inside-another.md)
 - [Image labels were wrong](corpus/image-labels-were-wrong.md)
@@ -186,6 +189,18 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Additions, drops and manifests
 
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
+- [An addition took takedowns and views for samples](changes/an-addition-took-takedowns-for-samples.md)
+- [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
+- [On WebDAV one takedown overwrote another, or left half a file](changes/webdav-overwrote-a-takedown.md)
+- [A cache hid a takedown](changes/a-cache-hid-a-takedown.md)
+- [A manifest that was set aside lost its takedowns in a bucket](changes/a-set-aside-manifest-in-a-bucket.md)
+- [A file that was seen, and could not be read, counted as missing](changes/a-file-that-could-not-be-read-counted-as-missing.md)
+- [A running job asked only for the next takedown's number](changes/a-look-asked-only-for-the-next-number.md)
+- [`index` passed over a new file under a name that was taken down](changes/index-passed-over-a-new-file.md)
+- [Once a bucket had grown, our advice led away from its takedowns](changes/a-grown-bucket-led-away-from-its-takedowns.md)
+- [A sender put its old manifest back, and a takedown hit another row](changes/a-sender-put-an-old-manifest-back.md)
+- [`index` replaced a link, and so lost its takedowns](changes/index-replaced-a-link.md)
+- [A launch wrote a manifest at any URL that had none](changes/a-launch-wrote-the-manifest.md)
 - [A trial cost a job its changes](changes/a-trial-cost-a-job-its-changes.md)
 - [A slow change went to the next job](changes/a-slow-change-went-to-the-next-job.md)
 - [An addition brought tokens of another width](changes/an-addition-of-wider-tokens.md)
@@ -465,6 +480,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## `status` and `slice`
 
 - [`status` and `slice` missed the leader from a master's folder](status/commands-missed-the-leader-from-a-folder.md)
+- [`show` denied that a job with read-only keys had run](status/show-denied-a-job-with-read-only-keys.md)
 - [`slice` guessed from a master's notes](status/slice-guessed-from-a-masters-notes.md)
 - [`slice` misstated the epoch in training after an eviction](status/slice-misstated-the-epoch-in-training.md)
 - [Under etcd, `status` mostly hid that the job was blocked](status/status-hid-a-blocked-job-under-etcd.md)

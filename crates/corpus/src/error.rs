@@ -119,7 +119,7 @@ impl CorpusError {
         matches!(self, Self::Unavailable { cause, .. } if cause.contains(DENIED))
     }
 
-    /// Whether narrow keys or a cache hide what may lie beside a manifest, and nothing shows that anything does.
+    /// Whether narrow keys or a cache hide what may lie beside a manifest.
     pub fn leaves_open_whether_it_exists(&self) -> bool {
         matches!(self, Self::Unavailable { cause, .. } | Self::Unusable { problem: cause, .. } if cause.contains(MAY_EXIST))
     }

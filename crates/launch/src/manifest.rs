@@ -127,7 +127,7 @@ impl Launch {
         }
         let manifest = if let Some(place) = &self.args.manifest {
             let has_readers = self.args.job.grid.key().is_some();
-            let manifest = place.open_as(corpus.view.as_ref())?;
+            let manifest = self.open_given(place, &corpus, earlier_jobs)?;
             self.args.job.check_view(&manifest)?;
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
             let kept = if has_readers { read()? } else { Default::default() };
@@ -180,6 +180,32 @@ impl Launch {
             ));
         }
         Ok(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job, takedowns })
+    }
+
+    /// Fails, and names the right one, if indexing has replaced the manifest of the stored job that this line names.
+    fn open_given(
+        &self,
+        place: &ManifestPlace,
+        corpus: &CorpusSpec,
+        stored: &[EarlierJob],
+    ) -> Result<Manifest> {
+        let manifest = place.open_as(corpus.view.as_ref())?;
+        if self.args.new_job || manifest.is_view() || stored.iter().any(|it| self.resumes(it, &manifest)) {
+            return Ok(manifest);
+        }
+        for earlier in stored.iter().filter(|it| !it.is_given_up && self.args.request().names(it.evidence()))
+        {
+            let Some(digest) = earlier.recipe.as_ref().and_then(|it| it.digest) else { continue };
+            ensure!(
+                !place
+                    .open_set_aside(digest)
+                    .is_ok_and(|it| it.is_some_and(|own| self.resumes(earlier, &own))),
+                "the corpus has been indexed anew since this job began; to go on with it, give --manifest {}. To \
+                 delete it and train on what is there now, give --new-job",
+                place.set_aside_as(digest)?
+            );
+        }
+        Ok(manifest)
     }
 
     /// The manifest of the stored job that this line means, or else the corpus's. Adds to `others` as in [`Indexed`].

@@ -121,6 +121,14 @@ impl<E: Kind> Series<E> {
         self.version
     }
 
+    /// Whether the first file or its witness can be seen, beside any name.
+    pub fn is_seen(&self) -> Result<bool, CorpusError> {
+        let firsts = [E::STEM, E::WITNESS_STEM].map(|stem| format!("{stem}1"));
+        self.names.iter().try_fold(false, |is_seen, it| {
+            Ok(is_seen || it.manifest.glance(&firsts, self.patience)?.iter().any(Option::is_some))
+        })
+    }
+
     pub fn at(&mut self, name: usize) -> &mut ChangeFiles<E> {
         &mut self.names[name]
     }
@@ -167,21 +175,30 @@ impl<E: Kind> ChangeFiles<E> {
         let (may_list, mut versions) = (listed.is_some(), listed.unwrap_or_default());
         let last_of = |versions: &BTreeMap<usize, Stamp>| versions.keys().next_back().copied().unwrap_or(0);
         let mut end = if may_list { last_of(&versions) } else { self.files.len() };
-        let (mut first, mut is_settled) = (if may_list { end + 1 } else { 1 }, self.has_seen_the_end);
+        let (mut is_settled, name) = (self.has_seen_the_end, |number| format!("{}{number}", E::STEM));
         loop {
-            let numbers = first..=end + 1 + if may_list || is_settled { 0 } else { LONGEST_GAP_SOUGHT };
-            let mut names = Vec::from_iter(numbers.clone().map(|it| format!("{}{it}", E::STEM)));
-            names.push(format!("{}{}", E::WITNESS_STEM, end + 1));
-            let mut answers = self.manifest.look(&names, self.patience)?;
+            if !may_list && !is_settled {
+                let further = end + 1..=end + 1 + LONGEST_GAP_SOUGHT;
+                let served =
+                    self.manifest.glance(&Vec::from_iter(further.clone().map(name)), self.patience)?;
+                versions.extend(further.zip(served).filter_map(|(number, it)| Some((number, it?))));
+                if last_of(&versions) > end {
+                    end = last_of(&versions);
+                    continue;
+                }
+            }
+            let first = if may_list { end + 1 } else { 1 };
+            let numbers = Vec::from_iter((first..=end + 1).filter(|it| !versions.contains_key(it)));
+            let names = numbers.iter().copied().map(name).chain([format!("{}{}", E::WITNESS_STEM, end + 1)]);
+            let mut answers = self.manifest.look(&Vec::from_iter(names), self.patience)?;
             let is_attested = answers.pop().flatten().is_some();
-            versions.extend(numbers.zip(answers).filter_map(|(number, it)| Some((number, it?))));
+            versions.extend(numbers.into_iter().zip(answers).filter_map(|(number, it)| Some((number, it?))));
             if last_of(&versions) == end {
                 let witnesses = if may_list && !is_settled { self.list(E::WITNESS_STEM)? } else { None };
                 let highest = witnesses.map_or(0, |it| last_of(&it)).max(end + usize::from(is_attested));
                 return Ok(Survey { versions, highest });
             }
-            end = last_of(&versions);
-            (first, is_settled) = (end + 1, false);
+            (end, is_settled) = (last_of(&versions), false);
         }
     }
 
@@ -257,7 +274,7 @@ impl<E: Kind> ChangeFiles<E> {
     pub fn attest(&self) -> Result<()> {
         let name = |number| format!("{}{number}", E::WITNESS_STEM);
         let mut attested = self.files.len();
-        while attested > 0 && self.manifest.look(&[name(attested)], self.patience)?[0].is_none() {
+        while attested > 0 && self.manifest.glance(&[name(attested)], self.patience)?[0].is_none() {
             attested -= 1;
         }
         (attested + 1..=self.files.len()).map(|it| self.manifest.beside(&name(it))).try_for_each(|witness| {

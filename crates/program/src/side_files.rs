@@ -114,6 +114,18 @@ impl ManifestPlace {
         }
     }
 
+    /// As [`Self::look`], in one round of requests. Here `None` proves nothing.
+    pub(crate) fn glance(
+        &self,
+        extensions: &[String],
+        patience: Patience,
+    ) -> Result<Vec<Option<Stamp>>, CorpusError> {
+        match self {
+            Self::Path(_) => self.look(extensions, patience),
+            Self::Url(shared) => shared.served_beside(extensions, patience),
+        }
+    }
+
     /// The files whose extensions begin with `stem`, by what follows that. `None` if they may not be listed.
     pub(crate) fn list(
         &self,

@@ -93,7 +93,9 @@ impl Takedowns {
     /// is any go on only if the user has said that there is none.
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
         match self.places.catch_up() {
-            Err(error) if error.leaves_open_whether_it_exists() && self.is_empty() => {
+            Err(error)
+                if error.leaves_open_whether_it_exists() && self.is_empty() && !self.places.is_seen()? =>
+            {
                 if !are_said_to_be_none() {
                     return Err(error.followed_by(&format!(
                         "If no sample is taken down from this manifest, nor will be, you may set {NONE_VARIABLE}=1 instead"

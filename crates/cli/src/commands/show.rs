@@ -49,7 +49,7 @@ pub struct Args {
     epoch: Option<Epoch>,
     /// Show the job though nothing beside --manifest says that it has run: it has yet to start, or could not write there
     // Off, since a forgotten flag would then show another job's steps. Give it when the refusal names it. See
-    // journal/bugs/operator/show-denied-a-job-with-read-only-keys.md.
+    // journal/bugs/status/show-denied-a-job-with-read-only-keys.md.
     #[arg(long, requires = "manifest")]
     trust_flags: bool,
     #[command(flatten)]

@@ -146,19 +146,28 @@ impl SharedManifest {
                 Some(_) => return Err(denial),
             }
         }
-        if self.sees_beside(&manifest)? {
+        if self.sees_beside(patience)? {
             return Ok(versions);
         }
         let (file, witness) = (self.beside(&extensions[denied[0]]), self.beside(WITNESS).0);
-        let (verdict, keys) = match versions.iter().any(Option::is_some) {
-            true => ("though another is served", "these keys"),
-            false => (MAY_EXIST, "them"),
-        };
         let cause = format!(
-            "it {DENIED} these keys, and so was {witness}, {verdict}; let {keys} read all whose names begin with the \
+            "it {DENIED} these keys, and so was {witness}, {MAY_EXIST}; let them read all whose names begin with the \
              manifest's. If they already may, create an empty object at {witness}"
         );
         Err(CorpusError::Unavailable { name: file.0.to_string(), cause })
+    }
+
+    /// The versions of those of these objects that the keys can see.
+    pub fn served_beside(
+        &self,
+        extensions: &[String],
+        patience: Patience,
+    ) -> Result<Vec<Option<Stamp>>, CorpusError> {
+        let version = |answer: Result<Option<File>, CorpusError>| match answer {
+            Err(error) if error.is_denied() || error.leaves_open_whether_it_exists() => Ok(None),
+            answer => Ok(answer?.map(|it| it.stamp)),
+        };
+        LoneObject::new(&self.0, patience)?.find_beside(extensions).into_iter().map(version).collect()
     }
 
     /// Whether listings show that these denied objects are absent. Fails if they show one.
@@ -180,11 +189,9 @@ impl SharedManifest {
     }
 
     /// Whether these keys are shown to see what lies beside the manifest. Writes the witness if nothing else shows it.
-    fn sees_beside(&self, manifest: &LoneObject) -> Result<bool, CorpusError> {
-        let is_served = |extension: &str| match manifest.find_beside(&[extension.into()]).remove(0) {
-            Err(error) if error.is_denied() => Ok(false),
-            answer => answer.map(|it| it.is_some()),
-        };
+    fn sees_beside(&self, patience: Patience) -> Result<bool, CorpusError> {
+        let is_served =
+            |it: &str| Ok::<_, CorpusError>(self.served_beside(&[it.into()], patience)?[0].is_some());
         if is_served(WITNESS)? || is_served(FIRST_CHANGE)? {
             return Ok(true);
         }
