@@ -1,4 +1,4 @@
-"""Only `reshuffle index` writes the manifest that a user has named, and the name keeps its takedowns when it does."""
+"""Only `reshuffle index` writes a manifest that a user has named, and the name keeps its takedowns."""
 
 # ruff: noqa: F811
 

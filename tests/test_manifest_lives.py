@@ -1,6 +1,6 @@
 """Lives of one manifest on the real commands, judged by rows that carry their own ids.
 
-No job or `open` has a row that was taken down, nor lacks any other of its manifest. Only `index` changes that file.
+No job or `open` has a row that is down, nor lacks any other of its manifest. Only `index` changes that.
 """
 
 # ruff: noqa: F811

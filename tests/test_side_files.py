@@ -1,4 +1,4 @@
-"""A file beside a manifest is found, or shown to be absent, or else the job waits. It is written whole and only once."""
+"""A file beside a manifest is found, or shown to be absent, or the job waits. It is written whole, once."""
 
 # ruff: noqa: F811
 

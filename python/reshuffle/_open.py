@@ -90,7 +90,7 @@ class OpenCorpus(Mapping[str, bytes]):
 
     def __init__(self, words: Sequence[str], greeting: _Fields | None = None) -> None:
         self._words, self._is_closed = words, False
-        # What the first child said: the manifest's digest and its number of samples, or `None` and the files' versions.
+        # What the first child said: the manifest's digest and sample count, or `None` and files' versions.
         self._greeting = greeting
         self._lock = threading.Lock()
         self._child: _Child | None = None
