@@ -533,7 +533,7 @@ impl Launch {
         let (mut recorded, mut predecessor) = (None, None);
         if roles.has_first_master() && self.args.has_etcd() {
             match self.look_in_etcd(job, preparation, &mut found.stranger)? {
-                Ok(found) => (recorded, predecessor) = (found.0, Some(found.1)),
+                Ok(found) => (recorded, predecessor) = (found.0, Some(found.1.into())),
                 Err(awaited) => return Ok(Readiness::Awaits(awaited)),
             }
         }

@@ -407,7 +407,7 @@ fn participants(
     let has_first_master = roles.iter().position(Roles::has_first_master);
     let (recorded, predecessor, recipe, given_up) = match has_first_master.map(|at| &machines[at].1.stage) {
         Some(Stage::Prepared { recorded, predecessor, recipe, given_up, .. }) => {
-            (recorded.as_ref(), predecessor.as_ref(), recipe.as_ref(), &given_up[..])
+            (recorded.as_ref(), predecessor.as_deref(), recipe.as_ref(), &given_up[..])
         }
         _ => (None, None, None, &[][..]),
     };

@@ -364,7 +364,7 @@ pub enum Stage {
         master_port: Option<u16>,
         round: u64,
         recorded: Option<Recorded>,
-        predecessor: Option<Predecessor>,
+        predecessor: Option<Box<Predecessor>>,
         recipe: Option<Recipe>,
         /// The subset of the machines' jobs that the line gives up.
         given_up: Vec<Job>,

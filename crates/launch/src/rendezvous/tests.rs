@@ -380,7 +380,7 @@ fn a_launch_has_not_ended_everywhere_while_a_standby_that_lost_its_place_may_run
 fn a_launch_is_later_than_the_one_in_etcd_whatever_the_clock_says() {
     let (mut meeting, mut stage, ahead) = (Meeting::new("1"), prepared(0), LaunchId(3_600_000));
     if let Stage::Prepared { predecessor, .. } = &mut stage {
-        *predecessor = Some(protocol::Predecessor { claim: None, writer: Some(ahead) });
+        *predecessor = Some(protocol::Predecessor { claim: None, writer: Some(ahead) }.into());
     }
     meeting.arrive(0);
     meeting.pass(2, &[0], &stage);
