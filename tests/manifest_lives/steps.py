@@ -1,0 +1,197 @@
+"""What may happen in a life. A step that does not fit the moment does nothing, so any can be left out."""
+
+from dataclasses import replace
+
+from .jobs import Line
+from .oracle import Breach, down_among, dropped, takedowns, with_added
+from .user import EPOCH_WAIT_S
+
+# A takedown or a drop leaves at least so many rows, since a job with none is refused.
+FEWEST_ROWS = 4
+
+
+def index(user):
+    user.index(_name_for_the_operator(user))
+
+
+def view(user):
+    user.index(_name_for_the_operator(user), f"view{next(user.numbers)}", _some(user, user.corpus.rows()))
+
+
+def grow(user):
+    user.say(f"# the corpus gets {user.corpus.grow(user.rng.randint(3, 5))}")
+
+
+def rename(user):
+    user.stop_all()
+    shard = user.rng.choice(user.corpus.in_order())
+    user.say(f"# {shard.name} is renamed to {user.corpus.rename(shard)}")
+
+
+def retype(user):
+    """Gives rows other bytes: by a new shard that changes a column's type, or by writing one anew."""
+    if user.plan.ending == "parquet" and all(shard.has_null for shard in user.corpus.shards):
+        return user.say(f"# the corpus gets {user.corpus.grow(3, has_null=False)}")
+    user.stop_all()
+    shard = user.rng.choice(user.corpus.in_order())
+    user.say(f"# the corpus gets {user.corpus.put(replace(shard, edition=next(user.numbers) + 1))}")
+
+
+def cut(user):
+    """Cuts taken-down rows out of their shard, so that others move up."""
+    down = {it.row.id for it in takedowns(_place(user).known.sure)}
+    for shard in user.corpus.in_order():
+        if (ids := tuple(it for it in shard.ids if it not in down)) != shard.ids and len(ids) > 1:
+            user.stop_all()
+            return user.say(f"# the corpus gets {user.corpus.put(replace(shard, ids=ids))}")
+
+
+def take_down(user):
+    name = _name_for_jobs(user)
+    if rows := _some_that_are_up(user, user.places.rows_at(name), user.places.resolve(name)[0].known):
+        user.take_down(name, rows)
+
+
+def drop(user):
+    if launch := _launch_that_may_change(user):
+        known = launch.disks.known
+        if rows := _some_that_are_up(user, with_added(launch.disks.base, known.sure), known):
+            user.drop(launch, rows)
+
+
+def add(user):
+    launch = _launch_that_may_change(user)
+    if not launch or launch.line.view or not user.plan.has_sources:
+        return
+    known = launch.disks.known | user.places.resolve(launch.line.manifest)[0].known
+    own = with_added(launch.disks.base, launch.disks.known.sure)
+    if own == with_added(own, known.of(launch.line.job, launch.disks.base).all()) and user.corpus.has_files_of(own):
+        grow(user)
+        user.add(launch, {row for row in user.corpus.rows() if row.shard not in {it.shard for it in own}})
+
+
+def copy(user):
+    place = _place(user)
+    user.say(f"cp {place.name}* {user.places.copy(place, user.rng.random() < 0.25).name}")
+
+
+def move(user):
+    place = _place(user)
+    user.say(f"mv {place.name}* {user.places.move(place, user.rng.random() < 0.25).name}")
+
+
+def relink(user):
+    if paths := [place for place in user.places.in_use() if "://" not in place.name]:
+        user.places.relink(user.rng.choice(paths))
+        user.say(f"ln -sf {user.places.linked.name} {user.places.link}")
+
+
+def back_up(user):
+    place = _place(user)
+    place.backup = place.state()
+    user.say(f"# {place.name}* is backed up")
+
+
+def restore(user):
+    if (place := _place(user)).backup:
+        user.places.restore(place)
+        user.say(f"# {place.name}* is restored")
+
+
+def begin(user):
+    name = _name_for_jobs(user)
+    views = sorted(user.places.resolve(name)[0].views)
+    chosen = user.rng.choice(views) if views and user.rng.random() < 0.5 else None
+    has_readers = user.plan.has_sources or user.rng.random() < 0.75
+    for running in list(user.running)[:-1]:
+        user.stop(running)
+    user.launch(Line(user.new_job_name(), name, chosen, has_readers), user.new_disks())
+
+
+def relaunch(user):
+    """Any earlier line, or the last with another `--manifest` or none, on old or new machines."""
+    if not user.jobs:
+        return begin(user)
+    job = user.rng.choice(list(user.jobs.values())[-3:])
+    line, disks = user.rng.choice(job.lines), user.rng.choice([*job.disks, job.disks[-1], user.new_disks()])
+    if (draw := user.rng.random()) < 0.3:
+        line = replace(line, manifest=_name_for_jobs(user), moved_from=None)
+    elif draw < 0.4 and disks.homes and not line.view:
+        line = replace(line, manifest=None, moved_from=None)
+    if line.manifest or disks.homes:
+        user.launch(line, disks)
+
+
+def go_on(user):
+    for launch in list(user.running.values()):
+        user.read_an_epoch(launch)
+
+
+def stop(user):
+    for name in list(user.running):
+        user.stop(name, is_killed=user.rng.random() < 0.5)
+
+
+def upgrade(user):
+    user.stop_all()
+    user.old_program = None
+    user.say("# the program is upgraded")
+
+
+def take_down_unheard(user):
+    """A whole takedown, with its wait, while a job cannot reach its place. The job must not go on."""
+    launch = next(iter(user.running.values()), None)
+    place = launch and user.places.resolve(launch.line.manifest)[0]
+    if not place or place.moved_to or not user.is_promised(launch.line, launch.disks, is_running=True):
+        return
+    rows = _some_that_are_up(user, launch.disks.base & user.places.rows_at(place.name), place.known)
+    if not rows:
+        return
+    user.store.is_down_for_jobs = is_outage = "://" in place.name and user.rng.random() < 0.7
+    name = place.name if is_outage else user.places.move(place).name
+    user.say("# the store fails the jobs" if is_outage else f"mv {place.name}* {name}")
+    user.take_down(name, rows, waits=True)
+    ids = launch.read(EPOCH_WAIT_S) or []
+    user.store.is_down_for_jobs = False
+    if wrong := set(ids) & {row.id for row in rows}:
+        raise Breach("a takedown was missed", f"a job that could not look has the rows {sorted(wrong)}")
+    user.read_an_epoch(launch) if is_outage else user.stop(launch.line.job)
+
+
+def _place(user):
+    """Most often the one that was launched from last."""
+    used = [job.lines[-1].manifest for job in user.jobs.values() if job.lines[-1].manifest]
+    if used and user.rng.random() < 0.6:
+        return user.places.resolve(used[-1])[0].present()
+    return user.rng.choice(user.places.in_use())
+
+
+def _name_for_the_operator(user):
+    place = _place(user)
+    return str(user.places.link) if place is user.places.linked and user.rng.random() < 0.5 else place.name
+
+
+def _name_for_jobs(user):
+    place = _place(user)
+    if place is user.places.linked and user.rng.random() < 0.6:
+        return str(user.places.link)
+    # The suffixes differ from run to run, so the names are put in the order in which `index` made them.
+    age = list(user.places.rows_by_bytes.values()).index
+    names = sorted(user.places.names_at(place), key=lambda name: age(user.places.rows_at(name)))
+    return user.rng.choice(names) if user.rng.random() < 0.25 else place.name_for_jobs
+
+
+def _some(user, rows):
+    return set(user.rng.sample(sorted(rows, key=lambda row: row.id), user.rng.randint(1, 2)))
+
+
+def _some_that_are_up(user, rows, known):
+    up = {row for row in rows - down_among(rows, known.all()) if row.id not in dropped(known.all())}
+    return _some(user, up) if len(up) >= FEWEST_ROWS + 2 else None
+
+
+def _launch_that_may_change(user):
+    """A job behind the cache cannot write beside its manifest."""
+    for launch in reversed(user.running.values()):
+        if launch.line.has_readers and not launch.line.manifest.startswith("http"):
+            return launch
