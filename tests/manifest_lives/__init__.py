@@ -10,6 +10,6 @@ Rows carry their own ids, so a slice is judged by its bytes, whatever its keys s
 
 from .life import Plan, draw, live, short_life
 from .oracle import Breach
-from .store import FAULTS, SETTINGS, Fault
+from .store import FAULTS, SETTINGS, Fault, Request
 
-__all__ = ["FAULTS", "SETTINGS", "Breach", "Fault", "Plan", "draw", "live", "short_life"]
+__all__ = ["FAULTS", "SETTINGS", "Breach", "Fault", "Plan", "Request", "draw", "live", "short_life"]

@@ -36,7 +36,7 @@ def for_launch(user, line, disks, said):
 
 def _decide(user, name, said):
     """Says of each taken-down key with new bytes whether it is the same sample."""
-    facts = user.places.resolve(name)[0].known.all()
+    facts = user.places.known_at(name).all()
     if not (doubted := in_doubt(user.places.rows_at(name), facts)):
         raise Breach("a key was doubted for no reason", said)
     down = {it.row.id for it in takedowns(facts)}
@@ -80,7 +80,7 @@ def _give_the_jobs_own_manifest(user, line, disks, said):
 
 
 def _give_new_job(user, line, disks, said):
-    if not line.is_new_job and line.manifest:
+    if not line.is_new_job:
         return replace(line, is_new_job=True), disks
 
 
@@ -93,11 +93,11 @@ def _begin_one_with_readers(user, line, disks, said):
 
 
 def _undo_the_change_of_the_corpus(user, line, disks, said):
-    base = user.rows_of(line) if line.manifest else None
+    base = user.rows_of(line) if line.manifest else disks.base
     if not base:
         return None
-    facts = (_place_of(user, line, disks).known | disks.known).of(line.job, base).all()
-    rows = with_added(base, facts) | user.places.files_needed(line)
+    facts = (user.places.known_at(line.manifest or disks.homes[-1]) | disks.known).of(line.job, base).all()
+    rows = with_added(base, facts) | (user.places.files_needed(line) if line.manifest else set())
     if not user.corpus.has_files_of(rows):
         user.stop_all()
         user.corpus.put_back(rows)
@@ -112,7 +112,7 @@ def _index_for_a_new_job(user, line, disks, said):
 
 def _make_a_view_without_them(user, line, disks, said):
     place, view = _place_of(user, line, disks), f"view{next(user.numbers)}"
-    down = {it.row.id for it in takedowns(place.known.all())}
+    down = {it.row.id for it in takedowns(user.places.known_at(line.manifest).all())}
     blocked = {row for row in user.corpus.rows() if row.id in down}
     if not blocked:
         return _index_for_a_new_job(user, line, disks, said)
@@ -122,16 +122,11 @@ def _make_a_view_without_them(user, line, disks, said):
 
 def _repeat_the_takedown(user, line, disks, said):
     name = line.manifest
-    facts = _place_of(user, line, disks).known.all()
-    down = {it.row.id for it in takedowns(facts)}
-    if same := {row for row in in_doubt(user.places.rows_at(name), facts) if row.id in down}:
+    facts = user.places.known_at(name).all()
+    down = {(it.row.id, it.row.key) for it in takedowns(facts)}
+    if same := {row for row in user.places.rows_at(name) if (row.id, row.key) in down}:
         user.take_down(name, same)
         return line, disks
-
-
-def _make_the_view(user, line, disks, said):
-    if line.view and not user.rows_of(line):
-        return _index_for_a_new_job(user, line, disks, said)
 
 
 _WAYS = [
@@ -143,8 +138,7 @@ _WAYS = [
     (r"another --job", _give_another_job),
     (r"undo that|undo what has changed|put it back", _undo_the_change_of_the_corpus),
     (r"for a new job,? run `reshuffle index`", _index_for_a_new_job),
-    (r"view without them", _make_a_view_without_them),
+    (r"view without them|has no view", _make_a_view_without_them),
     (r"begin one with --readers", _begin_one_with_readers),
     (r"repeat its takedown", _repeat_the_takedown),
-    (r"reshuffle index.*--view", _make_the_view),
 ]

@@ -4,7 +4,7 @@ import random
 from dataclasses import dataclass
 
 from . import steps
-from .store import SETTINGS, Fault
+from .store import SETTINGS, Fault, Request
 from .user import User
 
 WEIGHTS = {
@@ -24,11 +24,14 @@ WEIGHTS = {
     "restore": 1,
     "begin": 2,
     "relaunch": 7,
+    "resume_on_new_machines": 1,
+    "resume_from_a_copy": 1,
     "go_on": 5,
     "stop": 1,
 }
 # What every earlier release can do.
 OLD_STEPS = ("grow", "drop", "go_on", "drop")
+NEVER_STRUCK = "# the request that was to fail did not come"
 
 
 @dataclass(frozen=True)
@@ -68,12 +71,13 @@ def draw(seed, length=24, old_program=None, may_wait=False):
 
 def short_life(setting, fault=None):
     """One of each kind of request, for a fault to strike."""
-    names = "take_down begin drop take_down go_on add stop index take_down relaunch move relaunch".split()
+    names = ["take_down", "begin", "drop", "take_down", "add", "go_on", "resume_on_new_machines"]
+    names += ["resume_from_a_copy", "stop", "view", "take_down", "begin"]
     return Plan(setting, tuple(zip(names, range(len(names)), strict=True)), fault=fault)
 
 
 def live(plan, root, write=print):
-    """Raises `Breach`, or returns how many requests the store got. `write` is given the life's story."""
+    """Raises `Breach`, or returns the requests that the store got. `write` is given the life's story."""
 
     def say(what, outcome=None):
         write((f"{what}\n    -> {outcome}" if outcome else what).replace(f"{root}/", ""))
@@ -85,6 +89,7 @@ def live(plan, root, write=print):
             user.corpus.grow(size)
         user.index(user.places.new().name)
         for name, seed in plan.steps:
+            user.store.step += 1
             user.rng = random.Random(seed)
             getattr(steps, name)(user)
             user.places.check_manifests()
@@ -92,4 +97,6 @@ def live(plan, root, write=print):
                 user.overhear(launch)
     finally:
         user.close()
-    return user.store.requests
+    if plan.fault and not user.store.failures:
+        say(NEVER_STRUCK)
+    return [Request(*it, repeats) for it, count in user.store.requests.items() for repeats in range(count)]

@@ -1,5 +1,6 @@
 """Where manifests lie, the names that lead there, and what users do to those files."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -22,13 +23,16 @@ class Place:
     views: dict = field(default_factory=dict)
     moved_to: "Place | None" = None
     backup: tuple | None = None
-    before_restore: tuple | None = None
 
     def present(self):
         return self.moved_to.present() if self.moved_to else self
 
     def files(self):
-        return {it.name: it.read_bytes() for it in self.folder.glob("m*") if it.is_file()}
+        files = {}
+        for path in self.folder.glob("m*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):  # a running job's draft
+                files[path.name] = path.read_bytes()
+        return files
 
     def state(self):
         return self.files(), self.known.copy(), dict(self.views)
@@ -38,7 +42,9 @@ class Places:
     def __init__(self, root, store, setting):
         self.root, self.store, self.setting = root, store, setting
         self.all, self.link, self.linked = [], root / "link/m", None
-        self.rows_by_bytes, self._manifests = {}, {}
+        self.rows_by_bytes, self.link_views, self._manifests = {}, {}, {}
+        # What was done through the link stays with its name, wherever that leads later.
+        self.known_at_link = Known()
         # Rises with each restore and each turn of the link, which the guides let stop a running job.
         self.generation = 0
 
@@ -66,6 +72,15 @@ class Places:
                 return place, place.folder / name.rpartition("/")[2]
         raise Breach("an unknown place was named", name)
 
+    def known_at(self, name):
+        known = self.resolve(name)[0].known
+        return known | self.known_at_link if name == str(self.link) else known.copy()
+
+    def note(self, name, known):
+        self.resolve(name)[0].known |= known
+        if name == str(self.link):
+            self.known_at_link |= known
+
     def rows_at(self, name):
         path = self.resolve(name)[1]
         return self.rows_by_bytes.get(path.read_bytes()) if path.exists() else None
@@ -75,13 +90,23 @@ class Places:
 
     def files_needed(self, line):
         """Senders check whole files, also the rows that a view has not chosen."""
-        place = self.resolve(line.manifest)[0]
-        return place.views.get(line.view, (None, frozenset()))[1]
+        return self.view_of(line)[1]
+
+    def view_of(self, line):
+        """The rows that it has chosen, and all those of the manifest that it was made from."""
+        views = self.resolve(line.manifest)[0].views | (self.link_views if line.manifest == str(self.link) else {})
+        return views.get(line.view, (None, frozenset()))
+
+    def note_view(self, place, view, chosen, rows):
+        is_at_link = self.link.with_name(f"m.view-{view}").exists()
+        (self.link_views if is_at_link else place.views)[view] = chosen, rows
 
     def names_at(self, place):
         """Those of its manifest, and of the ones that `index` has set aside, as jobs give them."""
-        files = [it for it in sorted(place.files()) if MANIFEST.fullmatch(it) and "view" not in it]
-        return [place.name_for_jobs + it[1:] for it in files]
+        # Suffixes differ from run to run, so the order is that in which they were made.
+        files = sorted(place.files().items())
+        names = [name for made in self.rows_by_bytes for name, body in files if body == made]
+        return [place.name_for_jobs + name[1:] for name in names if "view" not in name]
 
     def set_state(self, place, state):
         """As one step, also for the store's clients. Files that stay the same are not touched."""
@@ -94,13 +119,15 @@ class Places:
                     (place.folder / "draft").write_bytes(files[name])
                     (place.folder / "draft").replace(place.folder / name)
             for name in sorted(had.keys() - files.keys(), key=lambda name: not name.startswith("m.made")):
-                (place.folder / name).unlink()
+                (place.folder / name).unlink(missing_ok=True)
         place.known, place.views = known.copy(), dict(views)
         self.note_manifests()
 
-    def restore(self, place):
-        place.before_restore = place.state()
+    def restore(self, place, has_running_jobs):
+        """A running job may write again the files that it has read."""
+        lost = place.known.all()
         self.set_state(place, place.backup)
+        place.known.maybe |= lost if has_running_jobs else set()
         self.generation += 1
 
     def copy(self, place, is_folder=False):
@@ -125,11 +152,9 @@ class Places:
         self.generation += 1
         self.note_manifests()
 
-    def note_index(self, place, former, rows):
-        """A new manifest has `rows`, and one that was set aside has the `former` ones."""
-        for name in reversed(self.names_at(place)):
-            path = self.resolve(name)[1]
-            self.rows_by_bytes.setdefault(path.read_bytes(), rows if path.name == "m" else former)
+    def note_index(self, place, rows):
+        if manifest := place.files().get("m"):
+            self.rows_by_bytes.setdefault(manifest, rows)
         self.note_manifests()
 
     def note_manifests(self):

@@ -33,6 +33,11 @@ def id_in(sample: bytes) -> int:
     return int(re.search(rb"<row (\d+)>", sample)[1])
 
 
+def has_no_year(row_id):
+    """In a shard with nulls. It holds for one of any three ids in a row."""
+    return row_id % 3 == 0
+
+
 class Corpus:
     def __init__(self, folder, ending, key_prefix):
         self.folder, self.ending, self.key_prefix = folder, ending, key_prefix
@@ -68,8 +73,7 @@ class Corpus:
         if self.ending == "jsonl":
             (self.folder / shard.name).write_text("".join(json.dumps(row) + "\n" for row in rows))
         else:
-            # Of any three ids in a row, one has the null.
-            years = [None if shard.has_null and it % 3 == 0 else 2000 + it for it in shard.ids]
+            years = [None if shard.has_null and has_no_year(it) else 2000 + it for it in shard.ids]
             years = pa.array(years, pa.float64() if shard.has_null else pa.int64())
             table = pa.table({"text": [row["text"] for row in rows], "year": years})
             pq.write_table(table, self.folder / shard.name)

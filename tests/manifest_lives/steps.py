@@ -4,6 +4,7 @@ from dataclasses import replace
 
 from .jobs import Line
 from .oracle import Breach, down_among, dropped, takedowns, with_added
+from .rows import has_no_year
 from .user import EPOCH_WAIT_S
 
 # A takedown or a drop leaves at least so many rows, since a job with none is refused.
@@ -41,14 +42,15 @@ def cut(user):
     """Cuts taken-down rows out of their shard, so that others move up."""
     down = {it.row.id for it in takedowns(_place(user).known.sure)}
     for shard in user.corpus.in_order():
-        if (ids := tuple(it for it in shard.ids if it not in down)) != shard.ids and len(ids) > 1:
+        ids = tuple(it for it in shard.ids if it not in down)
+        if ids != shard.ids and any(map(has_no_year, ids)):
             user.stop_all()
             return user.say(f"# the corpus gets {user.corpus.put(replace(shard, ids=ids))}")
 
 
 def take_down(user):
     name = _name_for_jobs(user)
-    if rows := _some_that_are_up(user, user.places.rows_at(name), user.places.resolve(name)[0].known):
+    if rows := _some_that_are_up(user, user.places.rows_at(name), user.places.known_at(name)):
         user.take_down(name, rows)
 
 
@@ -63,7 +65,7 @@ def add(user):
     launch = _launch_that_may_change(user)
     if not launch or launch.line.view or not user.plan.has_sources:
         return
-    known = launch.disks.known | user.places.resolve(launch.line.manifest)[0].known
+    known = launch.disks.known | user.places.known_at(launch.line.manifest)
     own = with_added(launch.disks.base, launch.disks.known.sure)
     if own == with_added(own, known.of(launch.line.job, launch.disks.base).all()) and user.corpus.has_files_of(own):
         grow(user)
@@ -94,13 +96,13 @@ def back_up(user):
 
 def restore(user):
     if (place := _place(user)).backup:
-        user.places.restore(place)
+        user.places.restore(place, bool(user.running))
         user.say(f"# {place.name}* is restored")
 
 
 def begin(user):
     name = _name_for_jobs(user)
-    views = sorted(user.places.resolve(name)[0].views)
+    views = sorted({*user.places.resolve(name)[0].views, *user.places.link_views})
     chosen = user.rng.choice(views) if views and user.rng.random() < 0.5 else None
     has_readers = user.plan.has_sources or user.rng.random() < 0.75
     for running in list(user.running)[:-1]:
@@ -122,6 +124,21 @@ def relaunch(user):
         user.launch(line, disks)
 
 
+def resume_on_new_machines(user):
+    if launch := _last_launch(user):
+        user.launch(launch.line, user.new_disks())
+
+
+def resume_from_a_copy(user):
+    if launch := _last_launch(user):
+        former = launch.line.manifest
+        user.stop(launch.line.job)
+        if not (place := user.places.resolve(former)[0]).moved_to:
+            name = user.places.copy(place).name_for_jobs + former.rpartition("/m")[2]
+            user.say(f"cp {place.name}* {name}")
+            user.launch(replace(launch.line, manifest=name, moved_from=former), launch.disks)
+
+
 def go_on(user):
     for launch in list(user.running.values()):
         user.read_an_epoch(launch)
@@ -140,7 +157,7 @@ def upgrade(user):
 
 def take_down_unheard(user):
     """A whole takedown, with its wait, while a job cannot reach its place. The job must not go on."""
-    launch = next(iter(user.running.values()), None)
+    launch = _last_launch(user)
     place = launch and user.places.resolve(launch.line.manifest)[0]
     if not place or place.moved_to or not user.is_promised(launch.line, launch.disks, is_running=True):
         return
@@ -175,10 +192,7 @@ def _name_for_jobs(user):
     place = _place(user)
     if place is user.places.linked and user.rng.random() < 0.6:
         return str(user.places.link)
-    # The suffixes differ from run to run, so the names are put in the order in which `index` made them.
-    age = list(user.places.rows_by_bytes.values()).index
-    names = sorted(user.places.names_at(place), key=lambda name: age(user.places.rows_at(name)))
-    return user.rng.choice(names) if user.rng.random() < 0.25 else place.name_for_jobs
+    return user.rng.choice(user.places.names_at(place)) if user.rng.random() < 0.25 else place.name_for_jobs
 
 
 def _some(user, rows):
@@ -190,8 +204,12 @@ def _some_that_are_up(user, rows, known):
     return _some(user, up) if len(up) >= FEWEST_ROWS + 2 else None
 
 
+def _last_launch(user):
+    return next((it for it in reversed(user.running.values()) if it.line.manifest), None)
+
+
 def _launch_that_may_change(user):
     """A job behind the cache cannot write beside its manifest."""
     for launch in reversed(user.running.values()):
-        if launch.line.has_readers and not launch.line.manifest.startswith("http"):
+        if launch.line.has_readers and (launch.line.manifest or "").startswith(("/", "s3:")):
             return launch

@@ -6,6 +6,7 @@ import socket
 import threading
 import time
 import zlib
+from collections import Counter
 from dataclasses import dataclass
 from urllib.parse import parse_qsl, unquote, urlsplit
 
@@ -20,10 +21,19 @@ MISSING = 404, b"<Error><Code>NoSuchKey</Code></Error>", {}
 
 
 @dataclass(frozen=True)
-class Fault:
-    """The request of this number fails, and so do its repeats for `lasts_s`."""
+class Request:
+    """Names one request of a life in a way that holds from run to run, though many are sent at once."""
 
-    number: int
+    step: int
+    what: str
+    repeats_before: int = 0
+
+
+@dataclass(frozen=True)
+class Fault:
+    """This request fails, and so do its repeats for `lasts_s`."""
+
+    request: Request
     kind: str
     lasts_s: float = 0
 
@@ -33,7 +43,7 @@ class Store:
 
     def __init__(self, folder, is_narrow, fault=None):
         self.folder, self.is_narrow, self.fault = folder, is_narrow, fault
-        self.requests, self.failures, self.is_down_for_jobs = 0, [], False
+        self.step, self.requests, self.failures, self.is_down_for_jobs = 0, Counter(), [], False
         self.lock, self._cached, self._failing = threading.Lock(), {}, (None, 0)
         self._servers = contextlib.ExitStack()
         folder.mkdir()
@@ -59,9 +69,12 @@ class Store:
             is_operators = "Credential=operator/" in request.headers.get("Authorization", "")
             if self.is_down_for_jobs and not is_operators:
                 return 503, b"", {}
-            what, number = f"{request.command} {urlsplit(request.path).path}", self.requests
-            self.requests += 1
-            if self.fault and number == self.fault.number:
+            url = urlsplit(request.path)
+            prefix = dict(parse_qsl(url.query)).get("prefix", "")
+            what = re.sub("[0-9a-f]{12,}", "ID", f"{request.command} {url.path}{prefix and '?'}{prefix}")
+            this = Request(self.step, what, self.requests[self.step, what])
+            self.requests[self.step, what] += 1
+            if self.fault and this == self.fault.request:
                 self._failing = what, time.monotonic() + self.fault.lasts_s
             elif what != self._failing[0] or time.monotonic() > self._failing[1]:
                 return answer(request)

@@ -95,19 +95,18 @@ class User:
         for _ in range(MOST_REMEDIES):
             self.places.check_manifests()
             words = [*self.corpus_words([]), "--manifest", name, *self.corpus_flags, *lists]
-            former = self.places.rows_at(name)
             done = self.type("index", *words)
             place = self.places.resolve(name)[0]
             if self.places.linked and not self.places.link.is_symlink():
                 raise Breach("index replaced a link", name)
-            self.places.note_index(place, former, self.corpus.rows())
+            self.places.note_index(place, self.corpus.rows())
             if not done.returncode:
                 if self.places.rows_at(name) != self.corpus.rows():
                     raise Breach("index kept a manifest of other samples", name)
                 if view:
                     keys = {row.key for row in blocked}
                     rows = self.corpus.rows()
-                    place.views[view] = frozenset(row for row in rows if row.key not in keys), rows
+                    self.places.note_view(place, view, frozenset(it for it in rows if it.key not in keys), rows)
                 return name
             shards = set(self.corpus.shards)
             name = advice.for_index(self, name, errors_in(done.stderr))
@@ -125,18 +124,25 @@ class User:
             done = self.type(*words, *self.corpus_words(["--corpus"]), RESHUFFLE_NO_WAIT=str(int(not waits)))
         if done.returncode:
             raise Breach("a takedown was refused", errors_in(done.stderr))
-        place.known.sure |= {Takedown(row, self.places.rows_at(name)) for row in rows}
+        self.places.note(name, Known({Takedown(row, self.places.rows_at(name)) for row in rows}))
 
     def change(self, launch, words, change):
         """Drops or adds. If that is refused, it may have taken effect all the same."""
-        place, disks = self.places.resolve(launch.line.manifest)[0], launch.disks
+        disks = launch.disks
         is_promised = self.is_promised(launch.line, disks, is_running=True) and not disks.known.maybe
         done = self.type("corpus", self.root / disks.hosts[0] / launch.line.job, *words)
         if done.returncode and is_promised and not self.places.was_changed_under(launch):
             raise Breach("a change was refused", errors_in(done.stderr))
-        for known in (place.known, disks.known):
-            (known.maybe if done.returncode else known.sure).add(change)
-        place.known.maybe |= disks.known.all()
+        known = Known(maybe={change}) if done.returncode else Known({change})
+        disks.known |= known
+        self.places.note(launch.line.manifest, known)
+        self.spill(launch.line, disks)
+
+    def spill(self, line, disks):
+        """A job may write all that it lacks into its own change files."""
+        down = frozenset(it.row.id for it in takedowns(disks.known.all() - self.places.known_at(line.manifest).all()))
+        facts = changes(disks.known.all()) | ({Change(line.job, disks.base, down)} if down else set())
+        self.places.note(line.manifest, Known(maybe=facts))
 
     def drop(self, launch, rows):
         change = Change(launch.line.job, launch.disks.base, dropped=frozenset(row.id for row in rows))
@@ -156,15 +162,14 @@ class User:
     def rows_of(self, line):
         if not line.manifest:
             return self.corpus.rows()
-        place = self.places.resolve(line.manifest)[0]
         rows = self.places.rows_at(line.manifest)
-        return rows and place.views.get(line.view, [None])[0] if line.view else rows
+        return rows and self.places.view_of(line)[0] if line.view else rows
 
     def declared_place(self, line, disks):
         """That of the line, if the disks have none, have the same, or are told of the move."""
         homes = [self.places.resolve(name)[0] for name in disks.homes]
         named = [self.places.resolve(name)[0] for name in (line.manifest, line.moved_from) if name]
-        if not homes or set(homes) & set(named) or self.begins_anew(line, disks):
+        if not homes or set(homes) & set(named) or (named and self.begins_anew(line, disks)):
             return named[0]
         return homes[-1]
 
@@ -179,15 +184,18 @@ class User:
         place = self.places.resolve(line.manifest)[0]
         former = line.moved_from and self.places.resolve(line.moved_from)[0]
         homes = {self.places.resolve(name)[0] for name in disks.homes}
+        if line.view and not line.manifest.endswith("/m"):
+            return False
         if place.moved_to or not (homes <= {place} or homes == {former}):
             return False
-        facts = place.known.of(line.job, base)
-        brought = disks.known.all() | (takedowns(former.known.all()) if homes == {former} else set())
+        known = self.places.known_at(line.manifest)
+        facts = known.of(line.job, base)
+        brought = disks.known.all() | (takedowns(self.places.known_at(disks.homes[-1]).all()) if homes == {former} else set())
         rows = with_added(base, facts.all())
         down = down_among(rows, facts.all())
         return (
             brought | facts.maybe <= facts.sure
-            and all(it.base == base for it in changes(place.known.all()) if it.job == line.job)
+            and all(it.base == base for it in changes(known.all()) if it.job == line.job)
             and self.corpus.has_files_of(rows | self.places.files_needed(line))
             and not in_doubt(rows | self.places.files_needed(line), facts.all())
             and {row.id for row in rows - down} - dropped(facts.all())
@@ -235,21 +243,25 @@ class User:
         if line.manifest:
             place = self.places.resolve(line.manifest)[0]
             if self.declared_place(line, disks) is place:
-                disks.known.maybe |= place.known.of(line.job, disks.base or self.rows_of(line)).all()
-                place.known.maybe |= changes(disks.known.all())
+                known = self.places.known_at(line.manifest)
+                disks.known.maybe |= known.of(line.job, disks.base or self.rows_of(line)).all()
+                self.spill(line, disks)
                 disks.homes += [line.manifest] * bool(disks.homes)
 
     def judge(self, launch, ids, is_first=False, unheard=()):
         line, disks = launch.line, launch.disks
         if is_first and (not disks.base or self.begins_anew(line, disks)):
-            disks.base, disks.homes, disks.tried = self.rows_of(line), [], []
+            disks.base, disks.tried = self.rows_of(line), []
+            # Advice must not part a job from its takedowns, so one that has lost its --manifest still owes them.
+            disks.homes = [] if line.manifest else disks.homes
             disks.known = Known(maybe=disks.known.all())
         if not disks.base:
             raise Breach("a job ran with no manifest", f"{line.manifest} has none, or no such view")
         if is_first and line.manifest and self.rows_of(line) != disks.base:
             raise Breach("a job ran on another manifest than its line's", line.manifest)
         place = self.declared_place(line, disks)
-        known = place.known.of(line.job, disks.base)
+        is_the_lines = line.manifest and self.places.resolve(line.manifest)[0] is place
+        known = (self.places.known_at(line.manifest) if is_the_lines else place.known).of(line.job, disks.base)
         if not is_first:
             # A running job reads no other launch's changes.
             known = Known(takedowns(known.sure) - set(unheard), known.all())
@@ -258,10 +270,10 @@ class User:
         rows = with_added(disks.base, known.sure)
         heard = {it for it in known.sure if isinstance(it, Change) or down_among(rows, [it])}
         disks.known = Known(heard, known.all() - heard)
-        place.known.maybe |= disks.known.all() - place.known.sure
         if is_first:
             launch.generation = self.places.generation
-        if line.manifest and self.places.resolve(line.manifest)[0] is place:
+        if is_the_lines:
+            self.spill(line, disks)
             disks.homes = [it for it in disks.homes if self.places.resolve(it)[0] is place] + [line.manifest]
 
     def read_an_epoch(self, launch):
@@ -272,9 +284,9 @@ class User:
         has_failed = self.has_failed_since(failures)
         if ids is not None:
             self.say(f"# {line.job} goes on", f"epoch {launch.job.next_epoch - 1} has {sorted(ids)}")
-            # Takedowns are made with --no-wait, so a job whose store fails need not have heard of them yet.
+            # Takedowns are made with --no-wait, so a job whose look fails need not have heard of them yet.
             place = self.declared_place(line, disks)
-            return self.judge(launch, ids, unheard=place.known.sure if has_failed else ())
+            return self.judge(launch, ids, unheard=place.known.sure if has_failed or place.moved_to else ())
         self.say(f"# {line.job} gives no epoch", said := errors_in(launch.said()))
         if is_promised and not has_failed:
             raise Breach("a promised epoch did not come", said)
