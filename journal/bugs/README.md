@@ -88,6 +88,22 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`dp_rank` was ignored before the process group](trainers/dp-rank-was-ignored.md)
 - [A replica's random generators drifted apart](trainers/a-replicas-generators-drifted-apart.md)
 - [A regrouped resume hung behind a prefetcher](trainers/a-regrouped-resume-hung.md)
+- [A question moved the loader](trainers/a-question-moved-the-loader.md)
+- [A look passed over an epoch](trainers/a-look-passed-over-an-epoch.md)
+- [A prefetcher swallowed an error](trainers/a-prefetcher-swallowed-an-error.md)
+- [Survivors asked a store that was gone](trainers/survivors-asked-a-store-that-was-gone.md)
+- [Three waits outlasted a lost machine](trainers/three-waits-outlasted-a-lost-machine.md)
+- [A peek waited for a rank that had left](trainers/a-peek-waited-for-a-rank-that-had-left.md)
+- [Threads looked beyond the last batch](trainers/threads-looked-beyond-the-last-batch.md)
+- [Stand-ins depended on the ranks](trainers/stand-ins-depended-on-the-ranks.md)
+- [A signal became a bad sample](trainers/a-signal-became-a-bad-sample.md)
+- [Virtual local ranks waited for ever](trainers/virtual-local-ranks.md)
+- [Three silent defaults](trainers/three-silent-defaults.md)
+- [`seed_everything` missed the loader](trainers/seed-everything-missed-the-loader.md)
+- [A half-rewritten checkpoint passed for whole](trainers/a-half-rewritten-checkpoint.md)
+- [Keys missed merged samples](trainers/keys-missed-merged-samples.md)
+- [One bad sample ended a resume](trainers/one-bad-sample-ended-a-resume.md)
+- [Validation's means were not exact](trainers/validations-means-were-not-exact.md)
 - [A bare iterator failed in a split model](trainers/a-bare-iterator-in-a-split-model.md)
 - [Each validation of a split model leaked a process group](trainers/each-validation-leaked-a-process-group.md)
 - [A late rank took its replica back to an empty rest](trainers/a-late-rank-and-an-empty-rest.md)
@@ -203,6 +219,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The drops of two sides made an impossible record](changes/united-drops-made-an-impossible-record.md)
 - [Three more ways in which `corpus add` mistook a copy](changes/three-more-ways-to-mistake-a-copy.md)
 - [Change files that could not be read counted as none](changes/unread-change-files-counted-as-none.md)
+- [A master vouched for a record that lacked a takedown](changes/a-master-vouched-for-a-record-that-lacked-a-takedown.md)
+- [Epochs were released past a silent store](changes/epochs-were-released-past-a-silent-store.md)
+- [A job moved to another manifest by accident](changes/a-job-moved-to-another-manifest-by-accident.md)
+- [A trial lowered a job's highest epoch](changes/a-trial-lowered-the-highest-epoch.md)
+- [Advice led to a job without its takedowns](changes/advice-led-to-a-job-without-its-takedowns.md)
 
 ## Masters and the job record
 
@@ -450,6 +471,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`status` named the wrong epoch under an offset](status/status-named-the-wrong-epoch.md)
 - [`status` understated progress](status/status-understated-progress.md)
 - [`status` left out some bytes between peers](status/peer-bytes-were-left-out.md)
+- [The wait for a paused master was hidden](status/a-paused-masters-wait-was-hidden.md)
 
 ## Upgrades
 
@@ -465,6 +487,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A blank master and `slice` missed an upgraded job's manifest in the cache](upgrades/an-upgraded-jobs-manifest-was-not-found.md)
 - [Damage in a record of 0.1.0 was believed](upgrades/damage-in-a-record-of-0-1-0.md)
 - [Unsealed records stalled an upgrade, or new credentials](upgrades/unsealed-records-stalled-an-upgrade.md)
+- [An upgraded job left its manifest](upgrades/an-upgraded-job-left-its-manifest.md)
+- [An unnamed job lost its record in etcd](upgrades/an-unnamed-job-lost-its-record-in-etcd.md)
+- [An unnamed job with a drop could not replace its master](upgrades/an-unnamed-job-with-a-drop-could-not-replace-its-master.md)
 
 ## Security and erasure
 

@@ -3,7 +3,7 @@
 use std::{env, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Strays, is_a_bare_folder};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Strays, is_a_bare_folder};
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_program::{corpus::CorpusSpec, kept_changes, pinning, takedowns::Takedowns};
 use reshuffle_shell::{addresses, security::Security};
@@ -49,7 +49,27 @@ impl LaunchFlags {
         if is_new && self.manifest.is_some() && given.is_none() {
             return Ok(false);
         }
+        let is_the_job = match &given {
+            Some(given) => self.job.gives(earlier.job, given),
+            None => request.judge(earlier.evidence(), Samples::Unexplained) != Verdict::Another,
+        };
+        if is_new && is_the_job {
+            self.rule_out_a_move(earlier)?;
+        }
         self.has_a_sound_corpus(earlier, manifest, given)
+    }
+
+    /// Fails if the job's master would refuse this line for leaving the `earlier` launch's `--manifest`.
+    fn rule_out_a_move(&self, earlier: &LastLaunch) -> Result<()> {
+        use reshuffle_program::{moves::objection_to_line, pinning::ManifestPlace, side_files::VIEW};
+
+        let typed = earlier.pinned.as_deref().unwrap_or_default();
+        let whole = self.selection.view().and_then(|name| typed.strip_suffix(&format!(".{VIEW}{name}")));
+        let Some(home) = ManifestPlace::recorded_as(whole.unwrap_or(typed)) else { return Ok(()) };
+        match objection_to_line(&home, self.manifest.as_ref(), self.moved_from.moved_from.as_ref())? {
+            Some(line) => bail!("--replace has not stopped the earlier launch, since {line}"),
+            None => Ok(()),
+        }
     }
 
     fn has_a_sound_corpus(
@@ -219,7 +239,7 @@ fn check_sources_in_reach(
 ) -> Result<(), CorpusError> {
     corpus.by_source(manifest).iter().try_for_each(|(source, part)| {
         let is_unmounted = || is_pinned && is_a_bare_folder(&source.location, &source.selection, part);
-        match pinning::hold_to(source, part, strays) {
+        match pinning::hold_to_with(Patience::Reports, source, part, strays) {
             Err(error @ CorpusError::Changed { .. }) if !is_unmounted() => Err(error),
             _ => Ok(()),
         }
