@@ -92,6 +92,11 @@ def _begin_one_with_readers(user, line, disks, said):
     return _give_another_job(user, replace(line, has_readers=True), disks, said)
 
 
+def _put_the_file_back(user, line, disks, said):
+    if user.places.put_the_lost_file_back():
+        return line, disks
+
+
 def _undo_the_change_of_the_corpus(user, line, disks, said):
     base = user.rows_of(line) if line.manifest else disks.base
     if not base:
@@ -140,5 +145,6 @@ _WAYS = [
     (r"for a new job,? run `reshuffle index`", _index_for_a_new_job),
     (r"view without them|has no view", _make_a_view_without_them),
     (r"begin one with --readers", _begin_one_with_readers),
+    (r"put it back", _put_the_file_back),
     (r"repeat its takedown", _repeat_the_takedown),
 ]

@@ -41,19 +41,24 @@ class Disks:
 
 @dataclass(eq=False)
 class Job:
-    """Its epochs only rise, as under a trainer that resumes from its last checkpoint."""
+    """Its trainer resumes in its last epoch or the next, but never before `last_addition`."""
 
     lines: list = field(default_factory=list)
     disks: list = field(default_factory=list)
     next_epoch: int = 0
+    highest_epoch: int = 0
+    last_addition: int = 0
     port: int = field(default_factory=launch_port)
+
+    def go_back(self):
+        self.next_epoch = max(self.highest_epoch, self.last_addition)
 
 
 class Launch:
     def __init__(self, site, job, line, disks, flags, variables):
         self.job, self.line, self.disks, self._is_asked = job, line, disks, False
         # That of the places at its first slice.
-        self.generation = None
+        self.generation, self.has_crashed = None, False
         site.port = job.port
         self.machines = site.launch(disks.hosts, *flags, command=["python", TRAINER[-1]], **variables)
 
@@ -74,6 +79,7 @@ class Launch:
                 self.machines[0].process.wait(10)
             return None
         self._is_asked = False
+        self.job.highest_epoch = self.job.next_epoch
         self.job.next_epoch += 1
         return [id_in(bytes.fromhex(sample)) for part in self._parts for _, sample in part["samples"]]
 

@@ -26,11 +26,15 @@ WEIGHTS = {
     "relaunch": 7,
     "resume_on_new_machines": 1,
     "resume_from_a_copy": 1,
+    "replace_a_machine": 1,
+    "lose_a_file": 1,
+    "crash_a_node": 1,
+    "restart_the_trainer": 2,
     "go_on": 5,
     "stop": 1,
 }
-# What every earlier release can do.
-OLD_STEPS = ("grow", "drop", "go_on", "drop")
+# What an earlier release does before the upgrade.
+OLD_STEPS = ("grow", "drop", "go_on", "add", "take_down", "take_down")
 NEVER_STRUCK = "# the request that was to fail did not come"
 
 
@@ -56,7 +60,7 @@ def draw(seed, length=24, old_program=None, may_wait=False):
     weights |= {"take_down_unheard": 0.3} if may_wait else {}
     names = ["back_up", *["relink"] * (rng.random() < 0.4), "begin"]
     if old_program:
-        names = ["begin", *rng.sample(OLD_STEPS, 2), "upgrade", "back_up"]
+        names = ["begin", *rng.sample(OLD_STEPS, 3), "upgrade", "back_up"]
     names += [*rng.choices(list(weights), list(weights.values()), k=length), "go_on", "relaunch"]
     return Plan(
         setting,

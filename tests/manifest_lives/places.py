@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import shutil
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -47,6 +46,7 @@ class Places:
         self.known_at_link = Known()
         # Rises with each restore and each turn of the link, which the guides let stop a running job.
         self.generation = 0
+        self.lost_file = None
 
     def new(self, is_folder=False):
         key = f"place{len(self.all)}"
@@ -94,7 +94,9 @@ class Places:
 
     def view_of(self, line):
         """The rows that it has chosen, and all those of the manifest that it was made from."""
-        views = self.resolve(line.manifest)[0].views | (self.link_views if line.manifest == str(self.link) else {})
+        views = self.resolve(line.manifest)[0].views | (
+            self.link_views if line.manifest == str(self.link) else {}
+        )
         return views.get(line.view, (None, frozenset()))
 
     def note_view(self, place, view, chosen, rows):
@@ -138,10 +140,16 @@ class Places:
     def move(self, place, is_folder=False):
         place.moved_to = self.copy(place, is_folder)
         with self.store.lock:
-            shutil.rmtree(place.folder)
-            place.folder.mkdir()
+            for name in sorted(place.files()):
+                (place.folder / name).unlink(missing_ok=True)
         self.note_manifests()
         return place.moved_to
+
+    def put_the_lost_file_back(self):
+        if self.lost_file:
+            self.lost_file[0].write_bytes(self.lost_file[1])
+        was_lost, self.lost_file = bool(self.lost_file), None
+        return was_lost
 
     def relink(self, place):
         self.check_manifests()

@@ -1,6 +1,10 @@
 """What may happen in a life. A step that does not fit the moment does nothing, so any can be left out."""
 
+import re
+import signal
 from dataclasses import replace
+
+from cluster import wait_until
 
 from .jobs import Line
 from .oracle import Breach, down_among, dropped, takedowns, with_added
@@ -67,7 +71,9 @@ def add(user):
         return
     known = launch.disks.known | user.places.known_at(launch.line.manifest)
     own = with_added(launch.disks.base, launch.disks.known.sure)
-    if own == with_added(own, known.of(launch.line.job, launch.disks.base).all()) and user.corpus.has_files_of(own):
+    if own == with_added(
+        own, known.of(launch.line.job, launch.disks.base).all()
+    ) and user.corpus.has_files_of(own):
         grow(user)
         user.add(launch, {row for row in user.corpus.rows() if row.shard not in {it.shard for it in own}})
 
@@ -120,6 +126,8 @@ def relaunch(user):
         line = replace(line, manifest=_name_for_jobs(user), moved_from=None)
     elif draw < 0.4 and disks.homes and not line.view:
         line = replace(line, manifest=None, moved_from=None)
+    if user.rng.random() < 0.5:
+        job.go_back()
     if line.manifest or disks.homes:
         user.launch(line, disks)
 
@@ -139,6 +147,53 @@ def resume_from_a_copy(user):
             user.launch(replace(launch.line, manifest=name, moved_from=former), launch.disks)
 
 
+def replace_a_machine(user):
+    """The other one remembers the job."""
+    if (launch := _last_launch(user)) and len(hosts := launch.disks.hosts) > 1:
+        user.stop(launch.line.job, is_killed=True)
+        hosts[user.rng.randrange(len(hosts))] = user.new_disks().hosts[0]
+        user.launch(launch.line, launch.disks)
+
+
+def lose_a_file(user):
+    """While a takedown's or a change's file is missing, no launch may do without it."""
+    launch = _last_launch(user)
+    if not launch or not user.is_promised(launch.line, launch.disks):
+        return
+    user.stop_all()
+    place = user.places.resolve(launch.line.manifest)[0]
+    if files := sorted(it for it in place.files() if re.fullmatch(r"m\.(takedown|change)-\d+", it)):
+        path = place.folder / user.rng.choice(files)
+        user.places.lost_file = path, path.read_bytes()
+        path.unlink()
+        user.say(f"rm {path}")
+        user.launch(launch.line, user.rng.choice([launch.disks, user.new_disks()]))
+        user.places.put_the_lost_file_back()
+
+
+def crash_a_node(user):
+    if launch := _last_launch(user):
+        nodes, role = launch.machines[0].nodes(), user.rng.choice(["master", "master", "sender", "worker"])
+        if role in nodes and not launch.has_crashed:
+            launch.has_crashed = True
+            nodes[role].send_signal(signal.SIGKILL)
+            user.say(f"# the {role} of {launch.line.job} crashes")
+            wait_until(
+                lambda: (
+                    launch.has_ended() or launch.machines[0].nodes().get(role, nodes[role]) != nodes[role]
+                ),
+                role,
+            )
+            take_down(user)
+            user.rng.choice([go_on, restart_the_trainer])(user)
+
+
+def restart_the_trainer(user):
+    if launch := _last_launch(user):
+        launch.job.go_back()
+        user.read_an_epoch(launch)
+
+
 def go_on(user):
     for launch in list(user.running.values()):
         user.read_an_epoch(launch)
@@ -151,7 +206,8 @@ def stop(user):
 
 def upgrade(user):
     user.stop_all()
-    user.old_program = None
+    # The first releases needed keys that may list.
+    user.old_program, user.store.is_narrow = None, user.plan.setting == "narrow"
     user.say("# the program is upgraded")
 
 

@@ -68,7 +68,9 @@ def main():
     parser.add_argument("--length", type=int, default=24, help="the steps of a life")
     parser.add_argument("--faults", action="store_true", help="short lives with one failing request each")
     parser.add_argument("--old-program", help="a folder with an earlier release's reshuffle and python")
-    parser.add_argument("--shrink", action="store_true", help="leave out the steps that a breach does not need")
+    parser.add_argument(
+        "--shrink", action="store_true", help="leave out the steps that a breach does not need"
+    )
     parser.add_argument("--stories", action="store_true", help="print those of sound lives too")
     parser.add_argument("--jobs", type=int, default=4)
     args = parser.parse_args()

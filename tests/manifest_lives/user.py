@@ -34,7 +34,7 @@ MOST_REMEDIES = 8
 class User:
     def __init__(self, root, plan, say):
         self.root, self.plan, self.say, self.rng = root, plan, say, None
-        self.store = Store(root / "bucket", plan.setting == "narrow", plan.fault)
+        self.store = Store(root / "bucket", plan.setting == "narrow" and not plan.old_program, plan.fault)
         self.places, self.site = Places(root, self.store, plan.setting), Site(root)
         folder = (self.store.folder if plan.is_corpus_in_bucket else root) / CORPUS_PREFIX
         self.corpus = Corpus(folder, plan.ending, "web/" * plan.has_sources)
@@ -106,7 +106,9 @@ class User:
                 if view:
                     keys = {row.key for row in blocked}
                     rows = self.corpus.rows()
-                    self.places.note_view(place, view, frozenset(it for it in rows if it.key not in keys), rows)
+                    self.places.note_view(
+                        place, view, frozenset(it for it in rows if it.key not in keys), rows
+                    )
                 return name
             shards = set(self.corpus.shards)
             name = advice.for_index(self, name, errors_in(done.stderr))
@@ -120,6 +122,8 @@ class User:
         words = ["takedown", "--manifest", name.replace(place.name_for_jobs, place.name)]
         words += ["--keys", self.list_of(rows)]
         done = self.type(*words, RESHUFFLE_NO_WAIT=str(int(not waits)))
+        if self.old_program and "unrecognized subcommand" in done.stderr:
+            return
         if done.returncode and "--corpus" in done.stderr and self.plan.old_program:
             done = self.type(*words, *self.corpus_words(["--corpus"]), RESHUFFLE_NO_WAIT=str(int(not waits)))
         if done.returncode:
@@ -140,7 +144,9 @@ class User:
 
     def spill(self, line, disks):
         """A job may write all that it lacks into its own change files."""
-        down = frozenset(it.row.id for it in takedowns(disks.known.all() - self.places.known_at(line.manifest).all()))
+        down = frozenset(
+            it.row.id for it in takedowns(disks.known.all() - self.places.known_at(line.manifest).all())
+        )
         facts = changes(disks.known.all()) | ({Change(line.job, disks.base, down)} if down else set())
         self.places.note(line.manifest, Known(maybe=facts))
 
@@ -150,6 +156,7 @@ class User:
 
     def add(self, launch, rows):
         change = Change(launch.line.job, launch.disks.base, added=frozenset(rows))
+        launch.job.last_addition = launch.job.next_epoch = launch.job.highest_epoch + 1
         self.change(launch, ["add", f"web={self.location}", *self.corpus_flags], change)
 
     def new_disks(self):
@@ -179,7 +186,13 @@ class User:
     def is_promised(self, line, disks, is_running=False):
         """Whether the guides say that this gives a slice. In any doubt, they do not."""
         base = disks.base if is_running else self.rows_of(line)
-        if not line.manifest or not base or disks.tried or disks.base not in (None, base):
+        if (
+            self.places.lost_file
+            or not line.manifest
+            or not base
+            or disks.tried
+            or disks.base not in (None, base)
+        ):
             return False
         place = self.places.resolve(line.manifest)[0]
         former = line.moved_from and self.places.resolve(line.moved_from)[0]
@@ -190,7 +203,9 @@ class User:
             return False
         known = self.places.known_at(line.manifest)
         facts = known.of(line.job, base)
-        brought = disks.known.all() | (takedowns(self.places.known_at(disks.homes[-1]).all()) if homes == {former} else set())
+        brought = disks.known.all() | (
+            takedowns(self.places.known_at(disks.homes[-1]).all()) if homes == {former} else set()
+        )
         rows = with_added(base, facts.all())
         down = down_among(rows, facts.all())
         return (
@@ -199,7 +214,10 @@ class User:
             and self.corpus.has_files_of(rows | self.places.files_needed(line))
             and not in_doubt(rows | self.places.files_needed(line), facts.all())
             and {row.id for row in rows - down} - dropped(facts.all())
-            and (line.has_readers or not {row.id for row in rows} & {it.row.id for it in takedowns(facts.all())})
+            and (
+                line.has_readers
+                or not {row.id for row in rows} & {it.row.id for it in takedowns(facts.all())}
+            )
         )
 
     def launch(self, line, disks):
@@ -261,7 +279,9 @@ class User:
             raise Breach("a job ran on another manifest than its line's", line.manifest)
         place = self.declared_place(line, disks)
         is_the_lines = line.manifest and self.places.resolve(line.manifest)[0] is place
-        known = (self.places.known_at(line.manifest) if is_the_lines else place.known).of(line.job, disks.base)
+        known = (self.places.known_at(line.manifest) if is_the_lines else place.known).of(
+            line.job, disks.base
+        )
         if not is_first:
             # A running job reads no other launch's changes.
             known = Known(takedowns(known.sure) - set(unheard), known.all())

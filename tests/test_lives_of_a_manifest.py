@@ -2,7 +2,7 @@
 
 import pytest
 
-from manifest_lives import FAULTS, SETTINGS, Fault, draw, live, short_life
+from manifest_lives import draw, live
 
 
 @pytest.mark.parametrize("seed", range(8))
