@@ -62,6 +62,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Refill from peers](refill-from-peers.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
+- [What a sample id means](what-an-id-means.md): links and disks that outlive a job or one of its additions
 - [Lanes](lanes.md)
 - [Warm lanes](warm-lanes.md): where a worker spends its CPU on long samples, the cipher, and checksums for reading back
 
@@ -178,6 +179,8 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Reading without a job](reading-without-a-job.md)
 - [Vetting is a crate of its own, and modules import in one direction](vetting-is-a-crate-of-its-own.md)
 - [Views](views.md)
+- [Only `index` writes a manifest](only-index-writes-a-manifest.md)
+- [One door to the manifest's place](one-door-to-the-manifests-place.md)
 - [Takedowns](takedowns.md)
 - [One gate for takedowns, with a lease](one-gate-with-a-lease.md)
 - [The manifest's place is in the record, and moves only when told](the-place-is-in-the-record.md)
