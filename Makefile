@@ -23,7 +23,7 @@ ifneq ($(wildcard $(TOOLS)/bin/python),)
 export PYO3_PYTHON := $(TOOLS)/bin/python
 endif
 
-.PHONY: bench-cold-start bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow test-bugs root-tools check-promises churn faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu read-rates test-nccl test-schedulers develop format wheel
+.PHONY: bench-cold-start bench-idle bench-rows test tools build lint test-rust test-python test-root test-slow test-bugs root-tools check-promises churn manifest-lives faults sweep model planted-bugs fuzz roofline bench-worker fabric fabric-job fabric-table fabric-peers compare compare-tools loader-cpu read-rates test-nccl test-schedulers develop format wheel
 
 SIDE_BY_SIDE := $(shell [ "$$(nproc)" -lt 16 ] || echo --jobs 3 --output-sync=target --keep-going)
 
@@ -87,6 +87,12 @@ check-promises: root-tools develop
 # An elastic torchrun whose machines fail at random: make churn ARGS='--seed 7 --minutes 60'
 churn: develop
 	PYTHONPATH=tests $(VENV)/bin/python -m churn $(ARGS)
+
+# Random lives of one manifest: make manifest-lives ARGS='--seeds 1000:1300 --shrink'
+# Short ones with each request failing in turn: ARGS='--faults --seeds 0:500'
+# Ones that an earlier release begins: ARGS='--old-program VENV/bin'
+manifest-lives: develop
+	PYTHONPATH=tests $(VENV)/bin/python -m manifest_lives $(ARGS)
 
 # DDP, an elastic resume, Lightning and Accelerate under NCCL. Needs one GPU.
 test-nccl: develop

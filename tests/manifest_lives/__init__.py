@@ -8,8 +8,19 @@ Rows carry their own ids, so a slice is judged by its bytes, whatever its keys s
 3. Only `index` changes a manifest.
 """
 
-from .life import Plan, draw, live, short_life
+from .life import NEVER_STRUCK, Plan, draw, live, short_life
 from .oracle import Breach
 from .store import FAULTS, SETTINGS, Fault, Request
 
-__all__ = ["FAULTS", "SETTINGS", "Breach", "Fault", "Plan", "Request", "draw", "live", "short_life"]
+__all__ = [
+    "FAULTS",
+    "NEVER_STRUCK",
+    "SETTINGS",
+    "Breach",
+    "Fault",
+    "Plan",
+    "Request",
+    "draw",
+    "live",
+    "short_life",
+]

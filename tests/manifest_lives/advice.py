@@ -54,14 +54,16 @@ def _place_of(user, line, disks):
 def _give_the_home(user, line, disks, said):
     home = re.search(r"give --manifest ([^\s,;]+?)\.?(?:[\s,;]|$)", said)[1]
     if user.places.rows_at(home) and home != line.manifest:
-        return replace(line, manifest=home, moved_from=None), disks
+        return replace(
+            line, manifest=home, moved_from=None if "--moved-from" in said else line.moved_from
+        ), disks
 
 
 def _declare_the_move(user, line, disks, said):
     home = re.search(r"--moved-from (\S+)", said)[1]
     former = user.places.resolve(home)[0]
     if former.moved_to:
-        new = former.present().name_for_jobs + home.rpartition("/m")[2]
+        new = former.present().name_for_jobs + (line.manifest or home).rpartition("/m")[2]
         return replace(line, manifest=new, moved_from=home), disks
     if line.manifest and line.moved_from != home:
         return replace(line, moved_from=home), disks

@@ -45,6 +45,7 @@ class Job:
 
     lines: list = field(default_factory=list)
     disks: list = field(default_factory=list)
+    places: set = field(default_factory=set)
     next_epoch: int = 0
     highest_epoch: int = 0
     last_addition: int = 0

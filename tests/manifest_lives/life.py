@@ -26,6 +26,7 @@ WEIGHTS = {
     "relaunch": 7,
     "resume_on_new_machines": 1,
     "resume_from_a_copy": 1,
+    "resume_from_a_stale_copy": 0.5,
     "replace_a_machine": 1,
     "lose_a_file": 1,
     "crash_a_node": 1,

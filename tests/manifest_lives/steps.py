@@ -147,6 +147,18 @@ def resume_from_a_copy(user):
             user.launch(replace(launch.line, manifest=name, moved_from=former), launch.disks)
 
 
+def resume_from_a_stale_copy(user):
+    if (launch := _last_launch(user)) and not (
+        place := user.places.resolve(launch.line.manifest)[0]
+    ).moved_to:
+        former = launch.line.manifest
+        name = user.places.copy(place).name_for_jobs + former.rpartition("/m")[2]
+        user.say(f"cp {place.name}* {name}")
+        user.rng.choice([take_down, drop])(user)
+        disks = user.rng.choice([*launch.job.disks, user.new_disks()])
+        user.launch(replace(launch.line, manifest=name, moved_from=former), disks)
+
+
 def replace_a_machine(user):
     """The other one remembers the job."""
     if (launch := _last_launch(user)) and len(hosts := launch.disks.hosts) > 1:
@@ -189,7 +201,8 @@ def crash_a_node(user):
 
 
 def restart_the_trainer(user):
-    if launch := _last_launch(user):
+    """A job without readers cannot drop rows, and ends only at its next epoch."""
+    if (launch := _last_launch(user)) and launch.line.has_readers:
         launch.job.go_back()
         user.read_an_epoch(launch)
 

@@ -64,7 +64,7 @@ def rank(fault):
 
 def main():
     parser = argparse.ArgumentParser(prog="make manifest-lives ARGS=", description=__doc__)
-    parser.add_argument("--seeds", default="100:400", help="FIRST:END")
+    parser.add_argument("--seeds", default="1000:1300", help="FIRST:END")
     parser.add_argument("--length", type=int, default=24, help="the steps of a life")
     parser.add_argument("--faults", action="store_true", help="short lives with one failing request each")
     parser.add_argument("--old-program", help="a folder with an earlier release's reshuffle and python")

@@ -4,6 +4,7 @@ import itertools
 import os
 import re
 import subprocess
+import time
 
 from cluster import PATIENCE_S, Site
 
@@ -29,6 +30,8 @@ from .store import CORPUS_PREFIX, Store
 # How long a launch or an epoch that nobody has promised is given, before it counts as waiting.
 LAUNCH_WAIT_S, EPOCH_WAIT_S = 12, 3
 MOST_REMEDIES = 8
+# A look that takes longer has failed, as docs/takedowns.md says.
+LONGEST_LOOK_S = 5
 
 
 class User:
@@ -180,6 +183,14 @@ class User:
             return named[0]
         return homes[-1]
 
+    def left_behind(self, line):
+        """What a move must not lose: all that its former place has, until the job has run at the new one."""
+        if not line.moved_from or self.places.resolve(line.moved_from)[0].moved_to:
+            return Known()
+        if self.places.resolve(line.manifest)[0] in self.jobs[line.job].places:
+            return Known(maybe=self.places.known_at(line.moved_from).all())
+        return self.places.known_at(line.moved_from)
+
     def begins_anew(self, line, disks):
         return line.is_new_job and self.rows_of(line) != disks.base
 
@@ -206,6 +217,7 @@ class User:
         brought = disks.known.all() | (
             takedowns(self.places.known_at(disks.homes[-1]).all()) if homes == {former} else set()
         )
+        brought |= self.left_behind(line).of(line.job, base).all() if not is_running else set()
         rows = with_added(base, facts.all())
         down = down_among(rows, facts.all())
         return (
@@ -270,7 +282,7 @@ class User:
         line, disks = launch.line, launch.disks
         if is_first and (not disks.base or self.begins_anew(line, disks)):
             disks.base, disks.tried = self.rows_of(line), []
-            # Advice must not part a job from its takedowns, so one that has lost its --manifest still owes them.
+            # No advice may part a job from its takedowns, so a line with no --manifest still owes them.
             disks.homes = [] if line.manifest else disks.homes
             disks.known = Known(maybe=disks.known.all())
         if not disks.base:
@@ -285,6 +297,9 @@ class User:
         if not is_first:
             # A running job reads no other launch's changes.
             known = Known(takedowns(known.sure) - set(unheard), known.all())
+        elif is_the_lines:
+            known |= self.left_behind(line).of(line.job, disks.base)
+            launch.job.places.add(place)
         known |= disks.known.of(line.job, disks.base)
         judge_slice(ids, disks.base, known)
         rows = with_added(disks.base, known.sure)
@@ -300,13 +315,15 @@ class User:
         line, disks, failures = launch.line, launch.disks, len(self.store.failures)
         is_promised = self.is_promised(line, disks, is_running=True)
         is_promised = is_promised and not self.places.was_changed_under(launch)
+        asked_at = time.monotonic()
         ids = launch.read(PATIENCE_S / 2 if is_promised else EPOCH_WAIT_S)
         has_failed = self.has_failed_since(failures)
         if ids is not None:
             self.say(f"# {line.job} goes on", f"epoch {launch.job.next_epoch - 1} has {sorted(ids)}")
             # Takedowns are made with --no-wait, so a job whose look fails need not have heard of them yet.
             place = self.declared_place(line, disks)
-            return self.judge(launch, ids, unheard=place.known.sure if has_failed or place.moved_to else ())
+            is_excused = has_failed or place.moved_to or time.monotonic() - asked_at > LONGEST_LOOK_S
+            return self.judge(launch, ids, unheard=takedowns(place.known.sure) if is_excused else ())
         self.say(f"# {line.job} gives no epoch", said := errors_in(launch.said()))
         if is_promised and not has_failed:
             raise Breach("a promised epoch did not come", said)
