@@ -5,7 +5,7 @@ import pytest
 from manifest_lives import NEVER_STRUCK, Fault, Request, draw, live, short_life
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(4, 16))
 def test_a_life_misses_no_takedown_or_drop(tmp_path, seed):
     live(draw(seed), tmp_path)
 

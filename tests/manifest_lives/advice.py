@@ -112,8 +112,8 @@ def _undo_the_change_of_the_corpus(user, line, disks, said):
 
 
 def _index_for_a_new_job(user, line, disks, said):
-    place = _place_of(user, line, disks).present()
-    place = user.places.resolve(user.index(place.name))[0]
+    place = _place_of(user, line, disks)
+    place = user.places.resolve(user.index(line.manifest.replace(place.name_for_jobs, place.name)))[0]
     return _give_another_job(user, replace(line, manifest=place.name_for_jobs, view=None), disks, said)
 
 
@@ -121,13 +121,16 @@ def _make_a_view_without_them(user, line, disks, said):
     place, view = _place_of(user, line, disks), f"view{next(user.numbers)}"
     down = {it.row.id for it in takedowns(user.places.known_at(line.manifest).all())}
     blocked = {row for row in user.corpus.rows() if row.id in down}
-    if not blocked:
-        return _index_for_a_new_job(user, line, disks, said)
+    view = view if blocked else None
     place = user.places.resolve(user.index(place.name, view, blocked))[0]
     return _give_another_job(user, replace(line, manifest=place.name_for_jobs, view=view), disks, said)
 
 
 def _repeat_the_takedown(user, line, disks, said):
+    named = re.search(r'the key "(.+?)" .* has other bytes in (\S+?)[;,] .*under just that key', said)
+    if named:
+        user.take_down(named[2], {row for row in user.places.rows_at(named[2]) if row.key == named[1]})
+        return line, disks
     name = line.manifest
     facts = user.places.known_at(name).all()
     down = {(it.row.id, it.row.key) for it in takedowns(facts)}

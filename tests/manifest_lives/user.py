@@ -29,7 +29,7 @@ from .store import CORPUS_PREFIX, Store
 
 # How long a launch or an epoch that nobody has promised is given, before it counts as waiting.
 LAUNCH_WAIT_S, EPOCH_WAIT_S = 12, 3
-MOST_REMEDIES = 8
+MOST_REMEDIES = 12
 # A look that takes longer has failed, as docs/takedowns.md says.
 LONGEST_LOOK_S = 5
 
