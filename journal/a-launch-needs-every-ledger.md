@@ -24,6 +24,15 @@ Under etcd the other masters promise nothing, and only show their copies. A laun
 The model has seven cases in which both masters begin one launch. With the first rule of the table in place of the last, it forks.
 The simulation's judge of ballots now fails any launch that lacks a ledger, at once, and not only when a fork follows.
 
+The judge of workers [compares no serials across a launch that went back](tests-that-changed-since-0-4-0.md#a-launch-that-goes-on-from-an-older-record), and nobody had shown that a launch which goes back wrongly is caught elsewhere.
+It is: a planted launch that passes over a holder's later record fails 5 of 100 seeds in the judge of ballots, and one without every ledger 14 of 50. So a launch can go back only if none of its ledgers and workers has the record,
+and the judge of forgetting allows that only after a fault. The stricter comparison would fail right jobs, as in seed 2500000132, and stays out.
+
+The round `standby_missed_the_launch` of the check of promises kept the standbys asleep through a launch, which now waits for them. It wakes them, and wipes them with the workers. Its first new form did not wipe them, which a tester found to be weaker.
+
+**What the rule bred.** A launch that was held up for 10 s read the earlier launch's roster, and told a returning machine that an operator had removed it. A tester found that.
+`a_worker_that_an_earlier_launch_left_out_is_not_called_removed_while_its_own_is_held_up` shows it.
+
 ## A forgotten proposal
 
 The model has one fork that a connected guest was meant to prevent. A master proposes P, and one worker saves it. The ledger and the workers are then restored to copies from before that master's term, and commit G under a lower number.

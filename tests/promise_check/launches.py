@@ -584,7 +584,7 @@ def nodes_of(role, hosts):
 
 def standby_missed_the_launch(site):
     """The standbys sleep as a launch begins, which may hold it up, and again once it has taken effect. They
-    wake when its master is silent and every worker is wiped, and must not make it take effect again.
+    come back empty when its master is silent and every worker is wiped, and must not begin it again.
     """
     preempted(site, signal.SIGKILL)
     standbys, others = {}, [host for host in site.hosts if host != site.head]
@@ -607,10 +607,10 @@ def standby_missed_the_launch(site):
         addresses = site.addresses().split(",")
         send(leader := nodes_of("master", [site.head]), signal.SIGSTOP)
         send(workers := nodes_of("worker", site.hosts), signal.SIGSTOP)
-        for argv in workers.values():
+        wiped = workers | nodes_of("master", others)
+        for argv in wiped.values():
             shutil.rmtree(re.search(r"--dir[ =](\S+)", " ".join(argv))[1])
-        send(workers, signal.SIGKILL)
-        send(standbys, signal.SIGCONT)
+        send(wiped, signal.SIGKILL)
         time.sleep(15)
         for address in addresses:
             code, out, _ = site.command("status", address, "--json", timeout=2)

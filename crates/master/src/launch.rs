@@ -163,7 +163,9 @@ impl Master {
         let has_missed_the_epoch = director.trains_without(&worker);
         let are_others_in_it = has_missed_the_epoch
             && director.still_in_the_epoch().any(|name| !self.launch.has_command_ended(name));
+        // Until the launch has taken effect, the roster is an earlier one's.
         let was_removed = is_heard
+            && !self.council.is_launch_pending()
             && roster.has_left(&worker)
             && !roster.is_evicted(&worker)
             && joining.is_none_or(|id| roster.joining_of(&worker) == Some(id));

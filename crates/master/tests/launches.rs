@@ -7,7 +7,7 @@ use reshuffle_master::MasterConfig;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
     ballot::Standing,
-    control::{BallotNumber, LaunchId, RunId, Term},
+    control::{BallotNumber, LaunchId, Order, RunId, Term, ToMaster},
 };
 
 /// A job of five is launched on a new master and two of its workers, one of them new.
@@ -158,4 +158,21 @@ fn a_launch_waits_for_a_standby_that_answers_and_saves_no_promise() {
     assert!(!job.leads(0) && job.awaited(0).contains("the master at 1"), "{}", job.awaited(0));
     job.ledgers[1].0.borrow_mut().hangs = false;
     assert!(job.leads(0));
+}
+
+#[test]
+fn a_worker_that_an_earlier_launch_left_out_is_not_called_removed_while_its_own_is_held_up() {
+    let mut job = Job::running(3, 2);
+    assert!(job.confirms(0, change(&[], &["w2"], false)));
+    job.config.launch = Some(LaunchId(7));
+    job.restart(&[0, 1, 2]);
+    job.workers.iter_mut().for_each(|it| it.info.launch = Some(LaunchId(7)));
+    job.stop_master(1);
+    job.restart_master(0);
+    job.run_for(5);
+    let (launch, worker) = (LaunchId(7), "w2".into());
+    job.request(0, ToMaster::AskLaunch { launch, worker, joining: None, has_ended: false, is_head: false });
+    job.tick();
+    let Some(Order::Launch(report)) = job.answer else { panic!("no report") };
+    assert_eq!((report.was_removed, report.awaited), (false, Some("the master at 1 to answer".into())));
 }

@@ -95,10 +95,12 @@ impl Council {
 
     pub fn take_changes_in_etcd(&mut self, record: &JobRecord) -> Result<(), String> {
         if self.objection_to_changes("etcd", &RecordLabel::of(record), record).is_some() {
-            return Err("this master's folder has added other samples to the job than its record in etcd has, and no job \
-                        can have both; to go on from etcd, give this machine an empty --dir, and to go on from the \
-                        folder, delete the job's keys in etcd"
-                .into());
+            return Err(format!(
+                "this master's record has added other samples to the job than one in etcd has, and no job can have \
+                 both; to go on from etcd, give this machine an empty --dir, and to give that record up, run `etcdctl \
+                 del --prefix /reshuffle/{}/{}/`",
+                self.config.corpus.etcd_name, record.run
+            ));
         }
         self.take_changes_of(record);
         Ok(())
