@@ -18,6 +18,7 @@ Nothing at either place can show a move. A stale copy has every file that the or
 - **A former place that fails is tried for 30 s.** To go on at once would let one denied request move a job to a copy that lacks a takedown. To refuse would need a second flag for every bucket that is gone.
 - **The flag alone leaves the job with no manifest.** We first made it require `--manifest`. But a job that was given one once, to recover, could then never be rid of it. A flag that was left in a line cannot do that by accident, since it names the place before the present one. No error advises it.
 - **Records of 0.3.0, and of 0.4.0 without readers, have no `home`.** The master takes it from its logbook. We meant to write it into the record as that is converted, but the record is sealed, and workers have copies under the same number. So the logbook now keeps the job's place, and never a line's, or one refused start would wipe it out.
+- **A master with no `--manifest` used to go by its logbook.** Under 0.5.0 that could be right and the record wrong, for a job without readers that was moved by hand. So one whose old folder has two places is refused until it names one.
 
 ## What it costs
 
@@ -26,5 +27,5 @@ Each move takes the flag once, also that of a stored job which is unpacked elsew
 ## Limits
 
 - Machines that are all new have no record, and take whatever place they are given.
-- So does an old job with no `home`, if its first launch after the upgrade has a new head and no etcd.
+- So does an old job with no `home`, if its first master after the upgrade has a new folder and no etcd, and the job was started by hand or by 0.3.0. Nothing else has the place. Under `run`, each machine's note of its last launch has it from 0.4.0 on, and holds the line to it.
 - After a move back, the first move's flag counts again.

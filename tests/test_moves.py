@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import json
 import shutil
 import sys
 from contextlib import closing
@@ -12,7 +13,7 @@ from cluster import Nodes, wait_until
 from launches import assert_refused_by_all, train
 from recipes import TRAINER, command, launch
 from stored_changes import job_in
-from stored_state import EPOCH, moved_from, unpack
+from stored_state import EPOCH, MACHINES, keys_on, moved_from, unpack
 from stored_state import keys_of as slices_of
 from test_takedown import listing, path, samples, store, take_down, url  # noqa: F401
 from test_takedown_jobs import keys_of, times_out
@@ -215,3 +216,27 @@ def test_replace_stops_nothing_for_a_line_that_would_leave_the_manifest(site, co
     train(machines, 1, corpus)
     moving = ["--replace", "--manifest", "copy", "--moved-from", "manifest"]
     train(site.launch("a", "--job", "ours", *moving), 2, corpus)
+
+
+def test_a_job_of_0_4_0_keeps_its_manifest_though_its_head_is_new(site):
+    """The stored job had no `--manifest`. With one, only the notes of its launch would differ."""
+    slices = unpack("0.4.0", site.folder)["run"]
+    shutil.copy(site.folder / "up/manifest", site.folder / "manifest")
+    for note in site.folder.glob("*/run-0/launch.json"):
+        fields = json.loads(note.read_text()) | {"pinned": "manifest"}
+        note.write_text(json.dumps({name: value for name, value in fields.items() if name != "checksum"}))
+    shutil.rmtree(site.folder / MACHINES[0] / "run-0/master")
+    for _ in range(2):
+        assert_refused_by_all(site.launch(MACHINES, command=["true"]), "give --manifest manifest")
+    assert keys_on(site.launch(MACHINES, "--manifest", "manifest"), EPOCH) == slices
+
+
+def test_a_master_with_no_manifest_does_not_choose_between_the_two_places_of_an_old_folder(tmp_path):
+    unpack("0.5.0-changes", tmp_path)
+    ledger = tmp_path / "up/masters/m0/job.json"
+    saved = json.loads(ledger.read_text())
+    saved["logbook"]["corpus"]["pinned"] = "/moved/job"
+    ledger.write_text(json.dumps(saved))
+    line = ["--job", "pinned", "--dir", ledger.parent, "--workers", 2, "--listen", "127.0.0.1:0"]
+    done = command("master", *line, "--metrics", "127.0.0.1:0")
+    assert (done.returncode, "--manifest /moved/job --moved-from" in done.stderr) == (2, True)

@@ -36,6 +36,7 @@ mod leftovers;
 mod manifest;
 mod masters;
 mod meeting;
+mod moves;
 mod newcomers;
 mod nodes;
 mod one_listing;
@@ -129,6 +130,7 @@ impl Launch {
                 return Ok(0);
             };
             meeting.share = None;
+            self.keep_an_old_job_at_home(&start)?;
             claimant = Claimant::new(self, &start)?;
             joined_at = Some(Instant::now());
             let record = self.record_of(&start);

@@ -54,22 +54,9 @@ impl LaunchFlags {
             None => request.judge(earlier.evidence(), Samples::Unexplained) != Verdict::Another,
         };
         if is_new && is_the_job {
-            self.rule_out_a_move(earlier)?;
+            self.rule_out_a_move(earlier).context("--replace has not stopped the earlier launch")?;
         }
         self.has_a_sound_corpus(earlier, manifest, given)
-    }
-
-    /// Fails if the job's master would refuse this line for leaving the `earlier` launch's `--manifest`.
-    fn rule_out_a_move(&self, earlier: &LastLaunch) -> Result<()> {
-        use reshuffle_program::{moves::objection_to_line, pinning::ManifestPlace, side_files::VIEW};
-
-        let typed = earlier.pinned.as_deref().unwrap_or_default();
-        let whole = self.selection.view().and_then(|name| typed.strip_suffix(&format!(".{VIEW}{name}")));
-        let Some(home) = ManifestPlace::recorded_as(whole.unwrap_or(typed)) else { return Ok(()) };
-        match objection_to_line(&home, self.manifest.as_ref(), self.moved_from.moved_from.as_ref())? {
-            Some(line) => bail!("--replace has not stopped the earlier launch, since {line}"),
-            None => Ok(()),
-        }
     }
 
     fn has_a_sound_corpus(

@@ -85,6 +85,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         return Err(node::refuse_to_guess_the_job(&args.dir));
     }
     let is_supervised = args.corpus.is_supervised();
+    saved.iter().filter(|_| !args.corpus.names_a_manifest()).try_for_each(moves::rule_out_two_places)?;
     let recorded = saved.as_ref().map(|it| it.logbook.corpus.clone()).unwrap_or_default();
     // A place that this master's record has is not mistyped. The job waits for it only when it must read the changes.
     let view = args.corpus.view();
