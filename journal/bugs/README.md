@@ -137,6 +137,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Corpora and stores
 
 - [Held-out data was trained on](corpus/held-out-data-was-trained-on.md)
+- [With no manifest, a loader's process read a changed file](corpus/a-loaders-process-read-a-changed-file.md)
+- [With a manifest at a URL, a resume waited for a corpus that was down](corpus/a-resume-waited-for-its-corpus.md)
+- [A weak ETag that turned strong was taken for a change](corpus/a-weak-etag-turned-strong.md)
 - [Files that the format had dropped were samples](corpus/stale-files-were-samples.md)
 - [An `--exclude` inside another was refused](corpus/an-exclusion-inside-another.md)
 - [Image labels were wrong](corpus/image-labels-were-wrong.md)
@@ -186,8 +189,23 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## Additions, drops and manifests
 
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
+- [An addition took takedowns and views for samples](changes/an-addition-took-takedowns-for-samples.md)
+- [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
+- [On WebDAV one takedown overwrote another, or left half a file](changes/webdav-overwrote-a-takedown.md)
+- [A cache hid a takedown](changes/a-cache-hid-a-takedown.md)
+- [A manifest that was set aside lost its takedowns in a bucket](changes/a-set-aside-manifest-in-a-bucket.md)
+- [A file that was seen, and could not be read, counted as missing](changes/a-file-that-could-not-be-read-counted-as-missing.md)
+- [A running job asked only for the next takedown's number](changes/a-look-asked-only-for-the-next-number.md)
+- [`index` passed over a new file under a name that was taken down](changes/index-passed-over-a-new-file.md)
+- [Once a bucket had grown, our advice led away from its takedowns](changes/a-grown-bucket-led-away-from-its-takedowns.md)
+- [A sender put its old manifest back, and a takedown hit another row](changes/a-sender-put-an-old-manifest-back.md)
+- [`index` replaced a link, and so lost its takedowns](changes/index-replaced-a-link.md)
+- [A launch wrote a manifest at any URL that had none](changes/a-launch-wrote-the-manifest.md)
 - [A trial cost a job its changes](changes/a-trial-cost-a-job-its-changes.md)
 - [A slow change went to the next job](changes/a-slow-change-went-to-the-next-job.md)
+- [A new job took the last one's samples for others](changes/a-new-job-took-the-last-ones-ids.md)
+- [A worker kept an addition that was not the job's](changes/a-worker-kept-an-addition-that-was-not-the-jobs.md)
+- [A sender kept a change that its job had lost](changes/a-sender-kept-a-lost-change.md)
 - [An addition brought tokens of another width](changes/an-addition-of-wider-tokens.md)
 - [An addition overlooked shards that were rewritten at the same size](changes/an-addition-overlooked-rewritten-shards.md)
 - [An addition overlooked a rewritten Parquet file](changes/an-addition-overlooked-a-rewritten-table.md)
@@ -381,6 +399,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Messages that grew with the job](workers/messages-that-grew-with-the-job.md)
 - [A request taken back, and a look that passed for one](workers/a-request-taken-back.md)
 - [A worker held three times its backlog in blocks](workers/blocks-outside-the-backlog.md)
+- [Direct writes lost samples on blocks over 4 KiB](workers/direct-writes-on-large-blocks.md)
+- [An epoch began on old damage, in two ways](workers/an-epoch-began-on-old-damage.md)
+- [A hung disk was not named, a full one did not block, and an advised one was too small](workers/disks-that-were-not-named.md)
 - [A sample that no sender could read starved the fetches behind it](workers/an-unreadable-sample-starved-fetches.md)
 - [A replaced worker starved its successor](workers/a-replaced-worker-starved-its-successor.md)
 - [A worker on a larger folder stayed over its `--disk`](workers/a-larger-folder.md)
@@ -417,6 +438,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Slow blocks were taken for silence](transports/slow-blocks-taken-for-silence.md): narrow links, slow ports, and peers with no `--rate`
 - [Without multicast the rate fell to 1 Mbit/s](transports/no-multicast-stalls-the-link.md): noise in the measure of loss
 - [Congestion passed for a loss that no cut cures](transports/congestion-was-put-up-with.md): other senders hid a sender's cuts
+- [Another job's nodes joined a data link](transports/another-jobs-nodes-joined-a-data-link.md)
 - [Listening at the wrong address](transports/listening-at-the-wrong-address.md): a standby's route, and a machine's old address
 - [A sender that could not read kept its work](transports/a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
 - [Healthy owners were given up](transports/healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
@@ -465,6 +487,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 ## `status` and `slice`
 
 - [`status` and `slice` missed the leader from a master's folder](status/commands-missed-the-leader-from-a-folder.md)
+- [`show` denied that a job with read-only keys had run](status/show-denied-a-job-with-read-only-keys.md)
 - [`slice` guessed from a master's notes](status/slice-guessed-from-a-masters-notes.md)
 - [`slice` misstated the epoch in training after an eviction](status/slice-misstated-the-epoch-in-training.md)
 - [Under etcd, `status` mostly hid that the job was blocked](status/status-hid-a-blocked-job-under-etcd.md)

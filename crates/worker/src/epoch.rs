@@ -409,6 +409,11 @@ impl EpochState {
             {
                 self.target = None;
             }
+            // The ids of such a slice may go to other samples.
+            if matches!(&self.in_hand, InHand::Reading(held) if self.spec.adds_beyond(&payload.spec, held.epoch))
+            {
+                self.in_hand = InHand::Nothing;
+            }
             (self.numbering, self.spec) = (Numbering::of(run, &payload.spec), payload.spec);
             (self.job.roster, self.record_number) = (payload.roster, number);
             self.job.set_release(payload.release);
@@ -454,7 +459,7 @@ impl EpochState {
         let target =
             Target { spec: self.spec.clone(), release, readable, members, goal, leg, is_filling, origin };
         let lease = target.readable.as_ref().and_then(|release| self.lease_on(release));
-        // Trainers keep the plan that they read by, even if the job turns to a history with other changes.
+        // Trainers keep the plan that they read by, even if the job turns to a history with other drops.
         let is_being_read = matches!(self.in_hand, InHand::Reading(_)) && self.released().is_some();
         let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable)
             || !is_being_read && self.leased().is_some_and(|(_, old)| Some(old) != lease);
@@ -712,11 +717,16 @@ impl EpochState {
     /// What to tell the operator if a fixed `--disk` is less than so many bytes.
     pub fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
         let disk = self.disk.fixed_bytes().filter(|&disk| disk < slice_bytes)?;
-        let and = if self.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
+        let workers = self.job.roster.members.count();
+        // The validation part alone may be too much, as before any goal. The advice must allow for a slice too.
+        let (slice_bytes, and) = match self.spec.sizes.validation_ids().is_empty() {
+            true => (slice_bytes, ""),
+            false => (slice_bytes.max(self.spec.ample_disk(workers)), " and its validation part"),
+        };
         Some(format!(
             "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
              restart it with more, or add workers{}",
-            self.spec.flags_that_fit(disk, self.job.roster.members.count())
+            self.spec.flags_that_fit(disk, workers)
         ))
     }
 
