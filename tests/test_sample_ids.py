@@ -1,4 +1,4 @@
-"""Jobs on one corpus and seed give the same ids to whatever each of them adds. None gets another's samples by them."""
+"""Jobs on one corpus give the same ids to whatever each adds. None gets another's samples by them."""
 
 import json
 import random
