@@ -20,7 +20,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
 | `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](a-dropped-key-stays-dropped.md). |
 | the two that end in `_before_the_exit`, `test_a_trainer_may_restart_in_its_epoch_though_its_old_process_outlives_the_next_release`, `test_a_stream_with_no_spill_dir_goes_on_though_a_slow_ranks_rest_outgrows_its_memory` | [Each has a twin, or no room](trainers-open-bugs.md). |
-| `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container`, `test_after_a_lost_disk_a_read_of_an_expired_slice_raises` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bugs/workers/a-wiped-worker-could-not-see-its-trainers.md). |
+| `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bugs/workers/a-wiped-worker-could-not-see-its-trainers.md). |
 | `test_replicas_that_stood_apart_resume_in_another_order` | The order of the machines decides [which readers make up a replica](bugs/trainers/a-split-model-resumed-with-other-turns.md). |
 | `test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica` | A broadcast [waits for the other ranks](a-replicas-ranks-fetch-together.md). |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bugs/trainers/checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |

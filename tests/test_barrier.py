@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import json
+import os
 import pickle
 import signal
 import subprocess
@@ -163,6 +164,7 @@ def test_a_slice_that_trainers_have_gone_back_to_outlasts_a_restart_before_the_r
 def read_elsewhere(pickled):
     """What another process makes of a slice, as a loader's would: its samples, or None if it has expired."""
     script = """
+import os
 import pickle, sys, reshuffle
 try:
     read = list(pickle.load(sys.stdin.buffer))
@@ -473,6 +475,7 @@ def test_a_job_resumes_on_another_number_of_workers_as_if_it_began_there(up, tmp
 
 
 LEAVES_A_SLICE = """
+import os
 import pickle, reshuffle, sys
 worker = reshuffle.connect(sys.argv[1])
 pickle.dump(worker.epoch(0), sys.stdout.buffer)
@@ -492,5 +495,24 @@ def test_after_a_lost_disk_a_read_of_an_expired_slice_raises(up, processes, tmp_
     reader = processes.start("reader", argv, log=tmp_path / "reader.log")
     with contextlib.suppress(subprocess.TimeoutExpired):
         reader.wait(20)
-    with bug_shows():
-        assert "SliceExpired" in reader.log.read_text(), f"exit code {reader.poll()}"
+    assert "SliceExpired" in reader.log.read_text(), f"exit code {reader.poll()}"
+
+
+def test_after_a_lost_disk_such_a_read_waits_for_a_trainer_that_is_paused(up, processes, tmp_path):
+    """That trainer may have gone back to the slice."""
+    cluster = up(1)
+    program = LEAVES_A_SLICE.replace("sys.stdout.buffer", "open(sys.argv[2], 'wb', 0)")
+    argv = [sys.executable, "-c", f"{program}import os; os.kill(os.getpid(), {signal.SIGSTOP:d})"]
+    trainer = processes.start(
+        "trainer", [*argv, cluster.socket("w0"), tmp_path / "old"], log=tmp_path / "log"
+    )
+    os.waitpid(trainer.pid, os.WUNTRACED)
+    cluster.wipe("w0")
+    wait_until(Path(cluster.socket("w0")).exists, "the worker is back")
+    argv = [sys.executable, "-c", "import pickle, sys; pickle.load(open(sys.argv[1], 'rb'))[0]"]
+    reader = processes.start("reader", [*argv, tmp_path / "old"], log=tmp_path / "reader.log")
+    with pytest.raises(subprocess.TimeoutExpired):
+        reader.wait(6)
+    trainer.send_signal(signal.SIGCONT)
+    reader.wait(PATIENCE_S)
+    assert "SliceExpired" in reader.log.read_text()

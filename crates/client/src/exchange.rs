@@ -13,7 +13,7 @@ use std::{
 use reshuffle_folder::{Folder, refuse_taken_name};
 use reshuffle_list::MappedList;
 use reshuffle_wire::{
-    local::{Progress, Request, Response},
+    local::{Progress, Refusal, Request, Response, TO_CLAIM_A_SLICE},
     message::{self, DecodeError, LENGTH_BYTES},
 };
 use rustix::{
@@ -22,7 +22,7 @@ use rustix::{
 };
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use crate::{error::ClientError, holdings, wait::OnWait};
+use crate::{error::ClientError, holdings, mark::none_is_marked, wait::OnWait};
 
 /// The number of a user whose worker is trusted wherever it listens.
 // Lets trainers use another user's worker in a place like /tmp; the gain was not measured. Unset, since a
@@ -37,6 +37,9 @@ const LONGEST_TICK: Duration = Duration::from_secs(2);
 /// A shorter timeout is stretched up to this, until the worker has said what it waits for. It needs a moment
 /// to learn that from the master.
 const EXPLAIN_WITHIN: Duration = Duration::from_millis(1500);
+
+/// A trainer whose mark this process cannot see has so long to claim its slice from a worker that has restarted.
+const CLAIM_WITHIN: Duration = Duration::from_secs(3);
 
 /// Why one connection brought no answer.
 enum Failure {
@@ -105,7 +108,7 @@ impl<'a> Exchange<'a> {
     pub fn ask(&mut self, request: &Request) -> Result<Response, ClientError> {
         self.retry_while_lost(|exchange| {
             let stream = exchange.send(request)?;
-            exchange.receive_answer(&stream)
+            exchange.receive_answer(&stream, request)
         })
     }
 
@@ -174,10 +177,20 @@ impl<'a> Exchange<'a> {
         Ok(())
     }
 
-    fn receive_answer(&mut self, stream: &Socket) -> Result<Response, Failure> {
+    fn receive_answer(&mut self, stream: &Socket, request: &Request) -> Result<Response, Failure> {
         self.attached = None;
+        let asked_after = self.waited;
         loop {
             match self.receive(stream)? {
+                // Only a process that was handed the slice can claim it, and then its loaders see its mark.
+                Response::Waiting(progress)
+                    if progress.waiting_for.ends_with(TO_CLAIM_A_SLICE)
+                        && !matches!(request, Request::Epoch { .. } | Request::Validation(_))
+                        && self.waited >= asked_after + CLAIM_WITHIN
+                        && none_is_marked(self.socket) =>
+                {
+                    return Err(ClientError::Refused(Refusal::Expired).into());
+                }
                 Response::Waiting(progress) => {
                     self.knows_cause = !progress.waiting_for.is_empty();
                     self.progress = progress;

@@ -4,7 +4,7 @@
 //! a name, and a worker in another network namespace sees none. So it may only make a worker wait for that rank.
 
 use std::{
-    io,
+    fs, io,
     os::{
         linux::net::SocketAddrExt,
         unix::{
@@ -27,7 +27,18 @@ pub fn is_marked(socket: &Path, rank: LocalRank) -> bool {
     name(socket, rank).and_then(|name| UnixDatagram::unbound()?.connect_addr(&name)).is_ok()
 }
 
+/// Whether this network namespace is known to have no process that a worker at `socket` has handed a slice.
+pub(crate) fn none_is_marked(socket: &Path) -> bool {
+    let (Ok(place), Ok(names)) = (place(socket), fs::read("/proc/thread-self/net/unix")) else {
+        return false;
+    };
+    !names.split(|it| *it == b'\n').any(|line| line.ends_with(place.as_bytes()))
+}
+
 fn name(socket: &Path, LocalRank { index, of }: LocalRank) -> io::Result<SocketAddr> {
-    let place = blake3::hash(socket.canonicalize()?.as_os_str().as_bytes()).to_hex();
-    SocketAddr::from_abstract_name(format!("reshuffle-rank-{index}-of-{of}-{place}"))
+    SocketAddr::from_abstract_name(format!("reshuffle-rank-{index}-of-{of}-{}", place(socket)?))
+}
+
+fn place(socket: &Path) -> io::Result<String> {
+    Ok(blake3::hash(socket.canonicalize()?.as_os_str().as_bytes()).to_hex().to_string())
 }

@@ -166,6 +166,10 @@ pub struct JobSummary {
 /// In a [`Progress`], if trainers ask for one epoch from different checkpoints. They may act on these words.
 pub const TO_ASK_ALIKE: &str = "all trainers to resume from one checkpoint";
 
+/// Ends a [`Progress`] if no waiting read is of the worker's slice, and only a trainer that has yet to speak could
+/// bring another back. A reader that knows of no such trainer may give up.
+pub const TO_CLAIM_A_SLICE: &str = "to say which slice they have";
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     pub held_samples: u32,

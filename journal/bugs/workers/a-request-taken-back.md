@@ -54,7 +54,7 @@ The first form of this had five faults.
   All ranks asking ends the wait as before, so a mark that is stale or planted holds up only a rank that looks alone. A worker that has another network namespace or path than its trainers sees no marks, and waits its one second.
   `after_a_wipe_a_new_rank_takes_no_slice_from_one_that_is_paused` and `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused` show it.
 
-**Cost.** One thread and one socket in a process that has been handed a slice, and ten `stat` calls a second. If the disk is lost and no trainer runs, a read of an expired slice waits for one.
+**Cost.** One thread and one socket in a process that has been handed a slice, and ten `stat` calls a second.
 
 **A look between a trainer's polls** cannot be told from a restart, so it gets the slice, which may have to be fetched again. That is all: the next poll renews the request, and the look then expires.
 A look that names another epoch is a request like any other if it gives the same number of ranks as a process that got the slice.

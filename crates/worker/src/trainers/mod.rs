@@ -443,8 +443,10 @@ impl TrainerSessions {
                     release.portion()
                 ));
             }
-            let is_unsure = state.is_unsure() && self.has_waiters();
-            return is_unsure.then(|| format!("the trainers on {name} to say which epoch they are in"));
+            let is_unsure = state.is_unsure()
+                && self.has_waiters()
+                && !self.waiters.values().any(|it| it.reads_the_slice(state));
+            return is_unsure.then(|| format!("the trainers on {name} {}", local::TO_CLAIM_A_SLICE));
         };
         let silent_ranks: Vec<_> =
             self.barrier.ranks_not_asking_for(&first.portion).take(16).map(|it| it.to_string()).collect();
