@@ -516,3 +516,11 @@ def test_ranks_with_no_group_differ_under_torchruns_virtual_local_rank(up, corpu
         datasets.append(Dataset(job.socket("w0"), tail="uneven", timeout=10))
     in_parallel(lambda it: it.set_epoch(0), datasets)
     assert sorted(key for dataset in datasets for key, _ in dataset) == sorted(corpus)
+
+
+def test_a_state_with_no_count_warns_though_torchdata_is_imported(up):
+    import torchdata.stateful_dataloader  # noqa: F401
+
+    (dataset := Dataset(up(1).socket("w0"), tail="pad")).set_epoch(0)
+    with pytest.warns(UserWarning, match="resumes from where set_epoch"):
+        dataset.state_dict()

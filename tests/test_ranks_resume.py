@@ -220,3 +220,22 @@ def save_on_one_rank(rank, socket):
 
 def test_one_ranks_count_serves_for_all_only_if_it_is_of_whole_batches(up, tmp_path):
     on_two_machines(up, tmp_path, save_on_one_rank)
+
+
+def save_once_the_group_is_gone(folder, rank, socket):
+    (dataset := Places(socket)).set_epoch(0)
+    list(islice(DataLoader(dataset, 4), 5))
+    dist.barrier()
+    dist.destroy_process_group()
+    with pytest.warns(UserWarning, match="only this rank"):
+        packed = dataset.state_dict(consumed=17 + rank)
+    by_steps = dataset.state_dict(consumed=16)
+    dist.init_process_group("gloo", f"file://{folder}/again", rank=rank, world_size=2)
+    whole = rest_of(socket, {})
+    assert (rest_of(socket, of_rank_0(by_steps)), rest_of(socket, packed)) == (whole[16:], whole[17 + rank :])
+    with pytest.raises(reshuffle.PositionUnknown) if rank else nullcontext():
+        rest_of(socket, of_rank_0(packed))
+
+
+def test_a_count_from_after_the_groups_end_serves_all_only_if_it_is_of_whole_batches(up, tmp_path):
+    on_two_machines(up, tmp_path, partial(save_once_the_group_is_gone, tmp_path))

@@ -5,7 +5,6 @@ import json
 import logging
 import operator
 import os
-import sys
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
@@ -41,7 +40,7 @@ from reshuffle.torch._buffers import pins_buffers
 from reshuffle.torch._by_steps import BatchShare, FilledBatchShare, GlobalBatches, in_parts
 from reshuffle.torch._checks.reads import ReadChecks
 from reshuffle.torch._checks.shares import Peers
-from reshuffle.torch._checks.stack import Fetch
+from reshuffle.torch._checks.stack import Fetch, is_asked_by_a_stateful_loader
 from reshuffle.torch._discards import Discards, may_gather
 from reshuffle.torch._group import from_all_ranks
 from reshuffle.torch._layout import Layout, Meaning, has_drops_of
@@ -316,7 +315,7 @@ class Dataset(WorkerDataset[T]):
                 raise ValueError("give consumed or batches, not both")
             if operator.index(batches) < 0:
                 raise ValueError(f"batches is a count, so it cannot be {batches}")
-        elif consumed is None and "torchdata.stateful_dataloader" not in sys.modules:
+        elif consumed is None and not is_asked_by_a_stateful_loader():
             warnings.warn(
                 "this state resumes from where set_epoch() began; pass state_dict(consumed=N) "
                 "with the number of samples that this rank has trained on since",
@@ -428,7 +427,7 @@ class Dataset(WorkerDataset[T]):
     def _state_of_ranks(self, view: View, consumed: int, *, alone: bool) -> dict[str, Any]:
         length, loader = len(view.positions), self._checks.latest_loader()
         # A count of global batches holds for every rank, so none is asked.
-        has_others = self._has_its_group() and sum(self._ranks.per_worker) > 1
+        has_others = self._ranks.by_worker and sum(self._ranks.per_worker) > 1
         if self._batches or not has_others:
             return view.state(consumed)
         size = loader.batch_size if loader and not loader.is_iterable else None
@@ -436,7 +435,9 @@ class Dataset(WorkerDataset[T]):
         part, is_by_steps = view.part, is_whole and not self._may_differ
         trained, length = int(view.start + consumed) - view.origin, max(length - view.origin, 0)
         own = _counts.Count(self._rank_name(part.worker), part.job, part.epoch, trained, length, is_by_steps)
-        return _counts.state_of_group(view.division, own, self._group, alone=alone)
+        return _counts.state_of_group(
+            view.division, own, self._group, alone=alone or not self._has_its_group()
+        )
 
     def _state_for_a_loader(self, view: View) -> _state.State:
         """A StatefulDataLoader keeps the count. But if it has read nothing of this epoch, that is stale."""

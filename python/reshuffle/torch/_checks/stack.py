@@ -229,6 +229,11 @@ def is_accelerates_own_count() -> bool:
     return {"set_epoch", "__iter__"} <= set(names)
 
 
+def is_asked_by_a_stateful_loader() -> bool:
+    """Whether torchdata is calling, here or in a loader's process. It keeps the count of samples itself."""
+    return any(_module(it).startswith("torchdata.") for it in _stack())
+
+
 def is_in_a_progress_bar() -> bool:
     """Whether tqdm is being made, which asks for a length only to show it."""
     return any(it.f_code.co_name == "__init__" and _module(it).startswith("tqdm.") for it in _stack())
