@@ -232,6 +232,9 @@ def under_accelerate(dataset, _folder):
 def test_no_framework_goes_on_to_the_next_epoch_after_a_swallowed_error(open_dataset, tmp_path, train_with):
     with pytest.raises(reshuffle.PositionUnknown, match="epoch 0 ended in ZeroDivisionError"):
         train_with(failing_once(open_dataset()), tmp_path)
+    assert fails_at_exit()
+    train_with(open_dataset(), tmp_path)
+    assert not fails_at_exit(), "the program has begun again"
 
 
 @pytest.mark.parametrize("gives_up", [False, True])

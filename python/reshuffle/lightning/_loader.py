@@ -196,6 +196,7 @@ class TrainerLoader(FrameworkLoader):
 
     def _start_run(self) -> None:
         loop = self.trainer.fit_loop
+        self._course.excuse_failure()  # a new fit goes on from a position, and so skips nothing
         if self._as_given() is not None:
             self._wait_for(epochs_done(self.trainer))
         type(loop).on_run_start(loop)
