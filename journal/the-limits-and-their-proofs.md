@@ -22,7 +22,6 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | Replaced workers reach a master that has lost its record | [Two paused workers that wake](what-no-quorum-can-survive.md#replaced-workers-still-run-and-reach-a-master-with-no-record). | `test_replaced_workers_release_no_epoch_again_with_a_master_that_has_lost_its_record` | `test_replaced_workers_that_wake_are_no_majority_for_a_standby` |
 | A frozen command finishes a write as it wakes | [A short pause with no later launch](bugs/launches/a-cut-off-launch-overwrote-checkpoints.md). Its next instruction runs before any of ours, so only the checkpoints' store can fence it. | `test_with_etcd_an_earlier_launch_never_saves_after_its_successor` | `test_a_paused_command_that_is_woken_is_paused_again_at_once` |
 | An addition changes epochs that could not be noted | [A job that never reached them](bugs/changes/an-addition-rewrote-released-epochs.md). Nothing was written, and no store may stop an epoch. | `test_an_addition_changes_no_epoch_that_other_machines_could_not_note` | `test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_addition` |
-| A mistyped `--manifest` URL under `run`, on machines that are all new | [A job's first launch](a-missing-manifest-is-never-a-first-start.md#not-done), which writes its manifest at a URL that has none. | `test_new_machines_miss_no_drop_under_a_launch_with_a_mistyped_url` | `test_a_master_with_a_mistyped_manifest_exits` |
 | A few old rows among new ones are added again | [New rows that equal old ones by chance](how-an-addition-knows-the-jobs-samples.md). They are the same bytes. | `test_a_copy_that_looks_like_chance_does_not_come_twice` | `test_old_rows_that_were_shuffled_among_new_ones_are_asked_about` |
 | Configurations share a few rows | The same. The card's own reader repeats them too. | `test_configurations_that_share_a_few_rows_are_refused` | `test_configurations_that_share_rows_are_refused` |
 | With no etcd, an earlier launch goes on beside one on new machines | [The only launch](what-a-launch-cannot-tell.md#an-earlier-launch-on-other-machines-with-no-etcd). The two share no node and no record. | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | `test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor` |

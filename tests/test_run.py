@@ -906,6 +906,7 @@ def test_machines_that_share_a_folder_which_locks_do_not_guard_are_told(site, tm
 def test_the_report_is_of_whichever_master_led(site, corpus, tmp_path):
     machines = site.launch("abc", "--masters", 2, "--report", "report.html")
     first = wait_until(lambda: machines[0].nodes().get("master"), "the first master runs")
+    wait_until(lambda: machines[0].status().get("leads"), "the launch, which needs both, has taken effect")
     first.send_signal(signal.SIGSTOP)
     train(machines, 0, corpus)
     first.send_signal(signal.SIGCONT)

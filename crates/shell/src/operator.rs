@@ -103,8 +103,9 @@ fn find_leader(
     for mut master in masters.iter().map(|address| MasterLink { address: address.clone(), stream: None }) {
         let (answer, security) = (answer.clone(), security.clone());
         reshuffle_threads::spawn(move || {
-            let status = ask_one(&mut master, &ToMaster::AskStatus, &security, timeout).transpose();
-            _ = status.map(|status| answer.send(status.map(|status| (master, status))));
+            if let Some(status) = ask_one(&mut master, &ToMaster::AskStatus, &security, timeout).transpose() {
+                _ = answer.send(status.map(|status| (master, status)));
+            }
         });
     }
     drop(answer);
