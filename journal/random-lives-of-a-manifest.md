@@ -29,7 +29,7 @@
 
 ## With the six rules
 
-None of those came again. The lives, and questions that their model raised, found four more. All four are in 0.5.0 too:
+None of those came again. The lives, and questions that their model raised, found four more. All four are in 0.5.0 too, and each has a test in [test_lives_of_a_manifest.py](../tests/test_lives_of_a_manifest.py):
 
 1. On machines that are all new, `--moved-from` did not ask the former place, so a stale copy lost a takedown.
 2. A move asked the former place for its takedowns, but not for the job's drops.

@@ -8,7 +8,8 @@ Rows carry their own ids, so a slice is judged by its bytes, whatever its keys s
 3. Only `index` changes a manifest.
 """
 
-from .life import NEVER_STRUCK, Plan, draw, live, short_life
+from .jobs import Line
+from .life import NEVER_STRUCK, Plan, begun, draw, live, short_life
 from .oracle import Breach
 from .store import FAULTS, SETTINGS, Fault, Request
 
@@ -18,8 +19,10 @@ __all__ = [
     "SETTINGS",
     "Breach",
     "Fault",
+    "Line",
     "Plan",
     "Request",
+    "begun",
     "draw",
     "live",
     "short_life",

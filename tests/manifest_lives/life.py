@@ -1,5 +1,6 @@
 """Draws a life from a seed, and lives it."""
 
+import contextlib
 import random
 from dataclasses import dataclass
 
@@ -81,18 +82,24 @@ def short_life(setting, fault=None):
     return Plan(setting, tuple(zip(names, range(len(names)), strict=True)), fault=fault)
 
 
-def live(plan, root, write=print):
-    """Raises `Breach`, or returns the requests that the store got. `write` is given the life's story."""
+@contextlib.contextmanager
+def begun(plan, root, write=print):
+    """A user who has indexed a small corpus at a first place. `write` is given the life's story."""
 
     def say(what, outcome=None):
         write((f"{what}\n    -> {outcome}" if outcome else what).replace(f"{root}/", ""))
 
-    user = User(root, plan, say)
-    try:
+    with contextlib.closing(User(root, plan, say)) as user:
         user.rng = random.Random(0)
         for size in (4, 5, 4):
             user.corpus.grow(size)
         user.index(user.places.new().name)
+        yield user
+
+
+def live(plan, root, write=print):
+    """Raises `Breach`, or returns the requests that the store got."""
+    with begun(plan, root, write) as user:
         for name, seed in plan.steps:
             user.store.step += 1
             user.rng = random.Random(seed)
@@ -100,8 +107,6 @@ def live(plan, root, write=print):
             user.places.check_manifests()
             for launch in user.running.values():
                 user.overhear(launch)
-    finally:
-        user.close()
     if plan.fault and not user.store.failures:
-        say(NEVER_STRUCK)
+        write(NEVER_STRUCK)
     return [Request(*it, repeats) for it, count in user.store.requests.items() for repeats in range(count)]
