@@ -364,7 +364,7 @@ pub enum Stage {
         master_port: Option<u16>,
         round: u64,
         recorded: Option<Recorded>,
-        predecessor: Option<Predecessor>,
+        predecessor: Option<Box<Predecessor>>,
         recipe: Option<Recipe>,
         /// The subset of the machines' jobs that the line gives up.
         given_up: Vec<Job>,
@@ -440,7 +440,7 @@ pub struct Start {
     pub is_head: bool,
     /// Present if it has come after the start. Any master among its roles is that of the machine whose place it takes.
     pub joining: Option<JoiningId>,
-    /// The machine takes the place of a machine that is only silent, and whose worker may still run.
+    /// The machine takes the place of a machine whose worker may still run.
     #[serde(default)]
     pub succeeds_another: bool,
     /// The machine has been a member in this elastic launch, so it stays out if an operator has removed it.
@@ -497,15 +497,8 @@ pub struct Roll {
     #[serde(default)]
     pub losses: Losses,
     pub handovers: Handovers,
-    /// Present in the roll that comes before the head's last word.
-    pub end: Option<End>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum End {
-    /// As in [`LaunchClaim::is_clean`].
-    Clean,
-    Unclean,
+    /// As in [`LaunchClaim`]. It is set only in the roll that comes before the head's last word.
+    pub is_clean: bool,
 }
 
 /// The machines whose ranks a collective call would miss. Waiting ranks read this as JSON.
