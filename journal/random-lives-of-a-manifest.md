@@ -29,18 +29,19 @@
 
 ## With the six rules
 
-None of those came again. The lives, and questions that their model raised, found four more. All four are in 0.5.0 too, and each has a test in [test_lives_of_a_manifest.py](../tests/test_lives_of_a_manifest.py):
+None of those came again. The lives, and questions that their model raised, found five more. All five are in 0.5.0 too, and each has a test in [test_lives_of_a_manifest.py](../tests/test_lives_of_a_manifest.py):
 
 1. On machines that are all new, `--moved-from` did not ask the former place, so a stale copy lost a takedown.
 2. A move asked the former place for its takedowns, but not for the job's drops.
 3. If a line had lost its `--manifest` and a shard had changed, the refusal advised only `--new-job`, which trained on all that was down.
-4. A view that was made through a link was missing at its target.
+4. If a view's manifest had moved, the refusal advised making the view again, which wrote a new manifest with no takedowns.
+5. A view that was made through a link was missing at its target.
 
 ## Wrong guesses
 
 - Every `MANIFEST.<16 digits>` seemed to be a manifest that was set aside. Under `--source`, each source's own has such a name too.
 - A takedown through a link seemed to belong to the target alone. It is kept under both names, so it stays when the link is turned.
-- Takedowns are made with `--no-wait`, and were first held against every later epoch. A job whose look fails, or takes over 5 s, may rightly miss one, so those epochs are excused. The step `take_down_unheard` does wait the 31 s, and excuses nothing. It is only in the sweep.
+- Takedowns are made with `--no-wait`, and were first held against every later epoch. A job whose look fails, or is slow, may rightly miss one, so those epochs are excused. Slow means 5 s for a new epoch, but only 1 s for a restarted trainer, which narrow keys took on a busy machine. The step `take_down_unheard` does wait the 31 s, and excuses nothing. It is only in the sweep.
 
 ## Cost and limits
 

@@ -84,3 +84,11 @@ def test_a_view_that_was_made_through_a_link_is_at_its_target(user):
     user.index(str(user.places.link), "view", first_row(user))
     with bug_shows():
         assert "view" in place.views
+
+
+def test_no_advice_for_a_view_leads_to_a_new_manifest_where_one_has_gone(user):
+    place = user.places.all[0]
+    user.index(place.name, "view", first_row(user))
+    user.places.move(place)
+    with bug_shows(Breach, saying="advice would index"):
+        user.launch(Line("job", place.name, "view"), user.new_disks())

@@ -126,6 +126,12 @@ def _make_a_view_without_them(user, line, disks, said):
     return _give_another_job(user, replace(line, manifest=place.name_for_jobs, view=view), disks, said)
 
 
+def _make_the_view(user, line, disks, said):
+    if _place_of(user, line, disks).moved_to:
+        raise Breach("advice would index where a manifest has gone", said)
+    return _make_a_view_without_them(user, line, disks, said)
+
+
 def _repeat_the_takedown(user, line, disks, said):
     named = re.search(r'the key "(.+?)" .* has other bytes in (\S+?)[;,] .*under just that key', said)
     if named:
@@ -148,7 +154,8 @@ _WAYS = [
     (r"another --job", _give_another_job),
     (r"undo that|undo what has changed|put it back", _undo_the_change_of_the_corpus),
     (r"for a new job,? run `reshuffle index`", _index_for_a_new_job),
-    (r"view without them|has no view", _make_a_view_without_them),
+    (r"view without them", _make_a_view_without_them),
+    (r"has no view.*make it with", _make_the_view),
     (r"begin one with --readers", _begin_one_with_readers),
     (r"put it back", _put_the_file_back),
     (r"repeat its takedown", _repeat_the_takedown),

@@ -1,6 +1,7 @@
 """A job's lines and machines, and one launch of it."""
 
 import contextlib
+import re
 import subprocess
 import time
 from dataclasses import dataclass, field
@@ -86,6 +87,11 @@ class Launch:
 
     def has_ended(self):
         return any(machine.process.poll() is not None for machine in self.machines)
+
+    def has_failed_to_look(self):
+        """By its master's log. On a busy machine a look may take too long, though the store is sound."""
+        logs = [log for it in self.machines for log in (it.dir / self.line.job / "logs").glob("m*")]
+        return any(re.search("WARN.*takedown", log.read_text(), re.IGNORECASE) for log in logs)
 
     def said(self):
         return "".join(machine.log.read_text() for machine in self.machines)

@@ -30,8 +30,8 @@ from .store import CORPUS_PREFIX, Store
 # How long a launch or an epoch that nobody has promised is given, before it counts as waiting.
 LAUNCH_WAIT_S, EPOCH_WAIT_S = 12, 3
 MOST_REMEDIES = 12
-# A look that takes longer has failed, as docs/takedowns.md says.
-LONGEST_LOOK_S = 5
+# A restarted trainer is kept waiting for a look for about so long. After that the job's lease answers.
+LONGEST_LOOK_S = 0.9
 
 
 class User:
@@ -323,6 +323,7 @@ class User:
             # Takedowns are made with --no-wait, so a job whose look fails need not have heard of them yet.
             place = self.declared_place(line, disks)
             is_excused = has_failed or place.moved_to or time.monotonic() - asked_at > LONGEST_LOOK_S
+            is_excused = is_excused or launch.has_failed_to_look()
             return self.judge(launch, ids, unheard=takedowns(place.known.sure) if is_excused else ())
         self.say(f"# {line.job} gives no epoch", said := errors_in(launch.said()))
         if is_promised and not has_failed:
