@@ -6,6 +6,7 @@ import json
 import shutil
 from collections import Counter
 from functools import partial
+from itertools import islice
 
 import pytest
 import torch.distributed as dist
@@ -508,3 +509,19 @@ def test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently(up):
     assert len(ours.command("slice", *asked).splitlines()) == len(rest)
     with pytest.raises(AssertionError, match="of another job"):
         other.command("slice", *asked)
+
+
+def test_a_stateful_loader_that_shuffles_is_refused_a_share_that_is_shorter_than_its_count(up):
+    job = up(1, "--readers", 4)
+    (saver := Dataset(job.socket("w0"), tail="drop", elastic=True)).set_epoch(0)
+    list(islice(loader := StatefulDataLoader(saver, 8, shuffle=True), 10))
+    state = loader.state_dict()
+
+    def resume(rank):
+        dataset = Dataset(job.socket("w0"), tail="drop", elastic=True, local=(rank, 2))
+        load_loader_state(loader := StatefulDataLoader(dataset, 8, shuffle=True), state)
+        dataset.set_epoch(0)
+        with pytest.raises(reshuffle.StateMismatch, match="same machines and ranks"):
+            iter(loader)
+
+    in_parallel(resume, range(2))

@@ -118,7 +118,13 @@ def _first_iterator(loader: Any, state: Mapping[str, Any]) -> Any:
     if loader.next_iter_state is state and saved and present and saved.isdisjoint(present):
         loader.next_iter_state = None
         loader.dataset.load_state_dict(own)
-    return loader._get_iterator()
+    try:
+        return loader._get_iterator()
+    except StopIteration as stop:  # it winds its sampler on before the dataset gets to check the state
+        raise StateMismatch(
+            "the state counts more samples than this rank has in its epoch. A loader that shuffles, or reads "
+            "through a wrapper, must finish its epoch on the same machines and ranks"
+        ) from stop
 
 
 def _state_until_then(loader: Any, state: Mapping[str, Any]) -> Any:
