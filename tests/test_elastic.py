@@ -512,7 +512,7 @@ def test_a_checkpoint_is_refused_by_a_job_that_shuffles_differently(up):
 
 
 def test_a_stateful_loader_that_shuffles_is_refused_a_share_that_is_shorter_than_its_count(up):
-    job = up(1, "--readers", 4)
+    job = up(1)
     (saver := Dataset(job.socket("w0"), tail="drop", elastic=True)).set_epoch(0)
     list(islice(loader := StatefulDataLoader(saver, 8, shuffle=True), 10))
     state = loader.state_dict()
