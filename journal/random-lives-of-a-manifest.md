@@ -37,6 +37,8 @@ None of those came again. The lives, and questions that their model raised, foun
 4. If a view's manifest had moved, the refusal advised making the view again, which wrote a new manifest with no takedowns.
 5. A view that was made through a link was missing at its target.
 
+The last sweeps had 140 fresh seeds, and 32 lives that 0.3.0 or 0.5.0 began. 156 were sound, and the other 16 ended in the first four of these. 313 short lives with a failing request were all sound; that is 2% of the faults.
+
 ## Wrong guesses
 
 - Every `MANIFEST.<16 digits>` seemed to be a manifest that was set aside. Under `--source`, each source's own has such a name too.
@@ -45,5 +47,5 @@ None of those came again. The lives, and questions that their model raised, foun
 
 ## Cost and limits
 
-The part in CI takes about a minute of one core. A short life has some 15,000 faults to try, at about a core-second each, so the sweep begins with the writes.
+The part in CI takes about 80 core-seconds. A short life has some 15,000 faults to try, at about a core-second each, so the sweep begins with the writes.
 A launch has one or two machines on loopback, and one master. There is no etcd, `up`, mix or validation split, and no two commands run at once. Advice is recognized by its words, so a refusal that is reworded needs a line in `advice.py`.
