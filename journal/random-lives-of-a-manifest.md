@@ -29,20 +29,23 @@
 
 ## With the six rules
 
-None of those came again. The lives, and questions that their model raised, found four more. All four are in 0.5.0 too, and each has a test in [test_lives_of_a_manifest.py](../tests/test_lives_of_a_manifest.py):
+None of those came again. The lives, and questions that their model raised, found five more. All five are in 0.5.0 too, and each has a test in [test_lives_of_a_manifest.py](../tests/test_lives_of_a_manifest.py):
 
 1. On machines that are all new, `--moved-from` did not ask the former place, so a stale copy lost a takedown.
 2. A move asked the former place for its takedowns, but not for the job's drops.
 3. If a line had lost its `--manifest` and a shard had changed, the refusal advised only `--new-job`, which trained on all that was down.
-4. A view that was made through a link was missing at its target.
+4. If a view's manifest had moved, the refusal advised making the view again, which wrote a new manifest with no takedowns.
+5. A view that was made through a link was missing at its target.
+
+The last sweeps had 140 fresh seeds, and 32 lives that 0.3.0 or 0.5.0 began. 156 were sound, and the other 16 ended in the first four of these. 313 short lives with a failing request were all sound; that is 2% of the faults.
 
 ## Wrong guesses
 
 - Every `MANIFEST.<16 digits>` seemed to be a manifest that was set aside. Under `--source`, each source's own has such a name too.
 - A takedown through a link seemed to belong to the target alone. It is kept under both names, so it stays when the link is turned.
-- Takedowns are made with `--no-wait`, and were first held against every later epoch. A job whose look fails, or takes over 5 s, may rightly miss one, so those epochs are excused. The step `take_down_unheard` does wait the 31 s, and excuses nothing. It is only in the sweep.
+- Takedowns are made with `--no-wait`, and were first held against every later epoch. A job whose look fails, or is slow, may rightly miss one, so those epochs are excused. Slow means 5 s for a new epoch, but only 1 s for a restarted trainer, which narrow keys took on a busy machine. The step `take_down_unheard` does wait the 31 s, and excuses nothing. It is only in the sweep.
 
 ## Cost and limits
 
-The part in CI takes about a minute of one core. A short life has some 15,000 faults to try, at about a core-second each, so the sweep begins with the writes.
+The part in CI takes about 80 core-seconds. A short life has some 15,000 faults to try, at about a core-second each, so the sweep begins with the writes.
 A launch has one or two machines on loopback, and one master. There is no etcd, `up`, mix or validation split, and no two commands run at once. Advice is recognized by its words, so a refusal that is reworded needs a line in `advice.py`.
