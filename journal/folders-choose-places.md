@@ -5,7 +5,7 @@ A spare always calls first, so it displaced the only survivor, and a confirmed d
 
 **The rule.** No blank machine keeps out one that has the job's folder, and a name is free once its holder will not train again.
 
-- The head sorts callers by their last launch, and then by their record.
+- The head sorts callers by their record, and then by their last launch. The other order, built first, put a launch that never took effect above one that trained.
 - A spare notes in its folder which launch it waited for. In the next it is seated 5 s after the last arrival if half of that launch's folders have come, and otherwise at the last call.
 - Machines and names are two tables. A failed machine gives up its name, keeps its master, and asks the masters in nobody's name.
 - In a launch of a fixed size a newcomer needs its rank to be free, and takes any free name.
@@ -27,6 +27,17 @@ A spare always calls first, so it displaced the only survivor, and a confirmed d
 | A member that was started again deleted its own samples. | The head called it a spare while it waited to hear from the others, and spares had just begun to delete theirs. | That wait makes no spare. |
 | A pause of 10 s on a nameless machine with the only master ended the launch. | The new table forgot such a machine after 10 s. | It is kept as long as any machine with a node. |
 | A replaced machine, back as a spare, displaced its successor after 5 s, as in 0.5.0. | Its folder counted as proof that the present holder had ended. | Only the holder's own folder does. |
+
+## On real processes
+
+`make churn` under real torchrun, four machines, a debug build on five shared cores. No run had a breach.
+
+| run | faults and joinings | from a new process group to the next epoch, median and longest |
+|---|---|---|
+| 13 minutes, default settings | 24 | 0.4 s, 0.6 s |
+| 35 minutes, `--etcd --masters 2`, with spares, cuts and relaunches | 68 | 0.4 s, 8.5 s |
+
+The 8.5 s were those of a group of three that formed just as a cut of 84 s healed, and was replaced by one of four. In one run of each row of `benchmarks.failures`, a batch came 0.1 s after the new group.
 
 ## The simulation
 

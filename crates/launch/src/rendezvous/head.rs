@@ -334,13 +334,10 @@ impl Head {
             return Vec::new();
         };
         let mut chosen = vec![callers.remove(own)];
+        // The record comes first, since a launch that never took effect has left a folder too.
         callers.sort_by_key(|(_, Caller { arrival, .. })| {
-            let folder = arrival.resumed().map(|last| last.id);
-            Reverse(
-                folder.map(|id| {
-                    (id, arrival.waited_for.is_none(), arrival.record.as_ref().map(|it| it.number))
-                }),
-            )
+            let record = arrival.record.as_ref().map(|it| it.number);
+            Reverse(arrival.resumed().map(|last| (record, last.id, arrival.waited_for.is_none())))
         });
         let mut ranks: BTreeSet<_> = chosen[0].1.arrival.rank.into_iter().collect();
         let mut left_over = Vec::new();

@@ -432,6 +432,21 @@ fn a_machine_that_has_only_its_master_left_outlasts_a_pause() {
 }
 
 #[test]
+fn the_folder_of_a_launch_that_never_took_effect_does_not_keep_out_the_jobs_record() {
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
+    let record = JobRecord::origin(RunId(1), Decisions::first(None, spec, Membership::numbered(2).unwrap()));
+    let mut meeting = Meeting::new("1:2");
+    meeting.arrive(0);
+    for (machine, launch, record) in [(1, 8, None), (2, 7, Some(record))] {
+        let last = after(machine, launch, Vec::new()).last;
+        meeting
+            .say(machine, &ToHead::Arrive(Arrival { last, record, ..arrival(machine, "1:2") }.into(), None));
+    }
+    meeting.pass(1, &[0, 1, 2], &Stage::Waiting);
+    assert_eq!(meeting.last_word_to(1), Some(SPARE));
+}
+
+#[test]
 fn made_up_launches_do_not_crowd_out_those_that_were_ruled_out() {
     let mut meeting = Meeting::new("2:4");
     let made_up = Vec::from_iter((u64::MAX - 2000..u64::MAX).map(LaunchId));
