@@ -36,6 +36,7 @@ A spare always calls first, so it displaced the only survivor, and a confirmed d
 |---|---|---|
 | 13 minutes, default settings | 24 | 0.4 s, 0.6 s |
 | 35 minutes, `--etcd --masters 2`, with spares, cuts and relaunches | 68 | 0.4 s, 8.5 s |
+| 16 minutes, `--etcd --masters 3 --senders 3`, with cuts of masters too; stopped early by hand | 26 | 0.4 s, 0.9 s |
 
 The 8.5 s were those of a group of three that formed just as a cut of 84 s healed, and was replaced by one of four. In one run of each row of `benchmarks.failures`, a batch came 0.1 s after the new group.
 
