@@ -15,7 +15,7 @@ The loop's thread is the one that made the loader, or the main thread. Before, i
 | Only epochs of over three batches count as passed over | `next(iter(loader))` reads all of a one-batch epoch. |
 | A commit for every user of Accelerate | It refuses the guide's own loop. |
 
-**One state.** Three flags said whether a pass was read through, might be a look, or had an error that also stands at its end. The rule would have needed a fourth. `_pass.py` now has four states and a table of eleven transitions.
+**One state.** Three flags said whether a pass was read through, might be a look, or had an error that also stands at its end. The rule would have needed a fourth. `_pass.py` now has five states and one table of transitions.
 
 **Cost.** A loop that leaves its pass after its prefetcher has met an error, even one beyond the last batch that it wanted, must call `set_epoch` or exit with status 1. A loop with no `set_epoch` must commit in every epoch.
 

@@ -528,3 +528,24 @@ def test_a_machine_that_a_resume_leaves_only_a_bad_sample_borrows_anothers(up, t
     job.command("members", "add", "w1")
     resume = partial(resume_with_one_sample_each, loader.state_dict(), good, bad, options)
     run_group(tmp_path, resume, [job.socket("w0"), job.socket("w1")])
+
+
+def test_a_replacement_is_the_same_after_a_resume_that_fetches_only_the_last_step(up, tmp_path):
+    def last_batch(state):
+        dataset = open_dataset(job, bad, "replace")
+        loader = EpochLoader(DataLoader(dataset, batch_sampler=dataset.batch_sampler(4)))
+        if state:
+            loader.load_state_dict(state)
+        loader.set_epoch(0)
+        *_, batch = loader
+        loader.commit(0 if state else 24, ahead=True)
+        return batch, loader.state_dict()
+
+    write_corpus(tmp_path / "even", 100, 200)
+    job = up(1, "--readers", 4, "--rounds", 2, corpus=tmp_path / "even")
+    bad = slice_keys(job, "w0", 0)[-1:]
+    unbroken, state = last_batch(None)
+    job.epoch(1)
+    resumed, _ = last_batch(state)
+    with bug_shows():
+        assert resumed == unbroken

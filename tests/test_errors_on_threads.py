@@ -1,5 +1,6 @@
 """Errors that a pass meets on another thread, where the loop may or may not get to see them."""
 
+import multiprocessing
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -255,3 +256,25 @@ def test_the_advice_after_an_error_is_exact(job, gives_up):
         trained += train(loader)
     loader.set_epoch(1)
     assert trained + train(loader) == (ORDER[:40] + ORDER[101:] if gives_up else ORDER)
+
+
+def test_a_loader_that_another_has_taken_over_from_fails_the_exit_only_if_it_commits_again(job):
+    (old := new_loader(job.socket("w0"))).set_epoch(0)
+    list(islice(abandoned := iter(old), 2))
+    old.commit(1, ahead=True)
+    (new := EpochLoader(DataLoader(old.dataset, 4))).load_state_dict(old.state_dict())
+    new.set_epoch(0)
+    next(iter(new))
+    assert error_on_a_thread(next, abandoned)
+    assert not fails_at_exit()
+    old.commit(2, ahead=True)
+    assert fails_at_exit()
+
+
+def test_a_forked_rank_fails_its_exit_too(job):
+    def swallow_an_error():
+        error_on_a_thread(list, failing_at(job, 20))
+
+    (rank := multiprocessing.get_context("fork").Process(target=swallow_an_error)).start()
+    rank.join(PATIENCE_S)
+    assert rank.exitcode == 1

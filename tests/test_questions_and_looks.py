@@ -1,5 +1,6 @@
 """Neither a question nor a look makes a loader pass over batches."""
 
+from contextlib import nullcontext
 from itertools import islice
 
 import pytest
@@ -45,8 +46,8 @@ def test_a_question_does_not_go_back_to_the_epoch_of_owed_batches(socket):
 
 def test_a_loop_that_takes_the_last_pass_length_for_the_next_raises(socket):
     loader, _ = resumed_after(socket, 4)
-    for number, _ in enumerate(loader, 1):
-        loader.commit(number * (number < 9))
+    for number, _ in enumerate(ahead(1)(loader), 1):
+        loader.commit(number * (number < 9), ahead=True)
     assert loader.next_pass_length() == 9
     with pytest.raises(reshuffle.Error, match=r"has 13 batches.*set_epoch\(epoch\) before each pass"):
         next(iter(loader))
@@ -64,3 +65,26 @@ def test_a_commit_does_not_pass_over_an_epoch_that_was_only_looked_at(socket, is
         loader.commit(mark)
     loader.set_epoch(0)
     assert train(loader) == ORDER[:101]
+
+
+def test_a_loop_that_has_come_to_the_end_itself_gets_the_next_pass_length(socket):
+    """A filter may have dropped the last batch on only some ranks, and all must wait for the epoch alike."""
+    loader, _ = resumed_after(socket, 4)
+    for _, mark in loader.marked():
+        if not mark.is_last:
+            loader.commit(mark)
+    assert (loader.next_pass_length(), loader.dataset.part.epoch) == (13, 1)
+
+
+@pytest.mark.parametrize("asks_within", [False, True])
+def test_a_length_from_just_before_set_epoch_is_checked_unless_the_loop_always_asks(socket, asks_within):
+    loader, _ = resumed_after(socket, 4)
+    batches = iter(loader)
+    for number in range(1, 10):
+        next(batches)
+        assert not asks_within or loader.next_pass_length() == 9
+        loader.commit(number * (number < 9))
+    assert loader.next_pass_length() == 9
+    loader.set_epoch(1)
+    with nullcontext() if asks_within else pytest.raises(reshuffle.Error, match="ask after that"):
+        next(iter(loader))

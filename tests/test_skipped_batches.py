@@ -1,6 +1,7 @@
 """Every rank hears that one has skipped a batch, so that a state is right with no store and no group."""
 
 import copy
+import gc
 import os
 import signal
 import threading
@@ -90,3 +91,32 @@ def restart_on_one_store(folder, rank, socket):
 
 def test_a_new_group_hears_nothing_of_an_earlier_one_in_the_same_store(up, tmp_path):
     run_group(tmp_path, partial(restart_on_one_store, tmp_path), [up(1).socket("w0")] * 2)
+
+
+def skip_with_a_loader_from_before_the_group(folder, rank, socket):
+    dist.barrier()
+    dist.destroy_process_group()
+    os.environ.update(LOCAL_RANK=str(rank), LOCAL_WORLD_SIZE="2")
+    loader = new_loader(socket, batch_size=4, collate_fn=raising_at(17))
+    dist.init_process_group("gloo", f"file://{folder}/again", rank=rank, world_size=2)
+    take_steps(loader)
+    assert is_for_one_rank(loader)
+
+
+def test_a_loader_from_before_the_process_group_hears_of_a_skip_too(up, tmp_path):
+    run_group(tmp_path, partial(skip_with_a_loader_from_before_the_group, tmp_path), [up(1).socket("w0")] * 2)
+
+
+def rest_with_no_loader(_rank, socket):
+    take_steps(loader := new_loader(socket, batch_size=4))
+    listener = _listener.Listener.of(loader.dataset._known_group)
+    del loader
+    gc.collect()
+    time.sleep(2 * listener.pause_s)
+    with patch.object(listener, "_hear") as hear:
+        time.sleep(3 * listener.pause_s)
+    assert not hear.called
+
+
+def test_a_rank_with_no_loader_left_makes_no_call_to_a_store_that_may_have_gone(up, tmp_path):
+    run_group(tmp_path, rest_with_no_loader, [up(1).socket("w0")] * 2)

@@ -424,8 +424,9 @@ def losses_over_tokens(up, tmp_path, kind):
     write_split(tmp_path / "corpus", 11)
     socket = up(1, "--validation", "val").socket("w0")
     split = ValidationDataset(socket, transform=lambda key, _: int(Path(key).stem))
-    options = {"torch_compile_backend": "eager"} if kind == "compiled" else {}
-    arguments = TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=2, **options)
+    if kind == "compiled":
+        model.compile(fullgraph=True, backend="eager")
+    arguments = TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=2)
     loss = Trainer(model, arguments, data_collator=collate).evaluate(split)["eval_loss"]
     return loss, pytest.approx(model(**collate(range(11)))["loss"].item(), rel=1e-5)
 

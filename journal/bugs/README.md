@@ -99,6 +99,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signal became a bad sample](trainers/a-signal-became-a-bad-sample.md)
 - [Virtual local ranks waited for ever](trainers/virtual-local-ranks.md)
 - [Three silent defaults](trainers/three-silent-defaults.md)
+- [What the rules for trainers bred](trainers/what-the-rules-for-trainers-bred.md)
 - [A shuffled resume raised `StopIteration`](trainers/a-shuffled-resume-raised-stopiteration.md)
 - [A count with no group served every rank](trainers/a-count-with-no-group.md)
 - [`seed_everything` missed the loader](trainers/seed-everything-missed-the-loader.md)

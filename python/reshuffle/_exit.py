@@ -3,17 +3,23 @@
 import atexit
 import ctypes
 import logging
-from collections.abc import Hashable
+import multiprocessing
+import os
+from collections.abc import Callable, Hashable
+from functools import cache, partial
 
 log = logging.getLogger("reshuffle")
 
 # What to say of each thing that the program has yet to do. None once it is done.
 _owed: dict[Hashable, str | None] = {}
+os.register_at_fork(after_in_child=_owed.clear)
 
 
 def owe(thing: Hashable, problem: str) -> None:
     """Fails the process with this problem, unless the thing is settled at some time."""
     _owed.setdefault(thing, problem)
+    if multiprocessing.parent_process():
+        _watch_bare_exit(os.getpid())
 
 
 def settle(thing: Hashable) -> None:
@@ -29,6 +35,19 @@ def forget(thing: Hashable) -> None:
 def _report_owed() -> None:
     for problem in filter(None, _owed.values()):
         fail_at_exit(problem)
+
+
+@cache
+def _watch_bare_exit(pid: int) -> None:
+    """A process that `multiprocessing` has forked ends by `os._exit`, which runs no handler."""
+    vars(os)["_exit"] = partial(_exit_barely, os._exit, pid)
+
+
+def _exit_barely(bare_exit: Callable[[int], object], pid: int, status: int) -> None:
+    if pid == os.getpid() and any(_owed.values()):
+        _report_owed()
+        status = status or 1
+    bare_exit(status)
 
 
 def fail_at_exit(problem: object) -> None:

@@ -55,6 +55,9 @@ class Listener:
         """By rank that has left, the last epoch that it had asked for in each job."""
         self._group, self._patience_s = group, max(PATIENCE_S, 4 * self.pause_s)
         self._duties: list[weakref.WeakMethod[Callable[[], None]]] = []
+        self._needs: list[weakref.WeakMethod[Callable[[], bool]]] = []
+        self._is_look_due = True
+        self._has_agent = os.environ.get("TORCHELASTIC_USE_AGENT_STORE") == "True"
         self._told: set[str] = set()
         self._notes = 0
         # When the last look that was answered began, and that time as of the last wait for a later one.
@@ -83,6 +86,11 @@ class Listener:
         """It is held weakly."""
         self._duties = [*(it for it in self._duties if it()), weakref.WeakMethod(method)]
 
+    def look_while(self, is_needed: Callable[[], bool]) -> None:
+        """With no such method it rests, since PyTorch prints a stack trace once rank 0's store has gone."""
+        others = [it for it in self._needs if it() not in (None, is_needed)]
+        self._needs = [*others, weakref.WeakMethod(is_needed)]
+
     def tell(self, flag: str) -> None:
         """Sets a flag on all ranks. One that does not hear it in time does so at its next `catch_up`."""
         self.flags.add(flag)
@@ -102,15 +110,17 @@ class Listener:
         """Call it after each step. It waits only if this rank has not listened for long, as after a pause."""
         last = self._looked_at
         if time.monotonic() > last + self._patience_s and last != self._awaited_after:
-            due = time.monotonic() - self._patience_s
+            due, self._is_look_due = time.monotonic() - self._patience_s, True
             wait_until(lambda: self._looked_at > due or not self._thread.is_alive(), self._patience_s)
             self._awaited_after = last
 
     def _run(self) -> None:
         with suppress(*_GONE):
             while not self.has_ended:
-                with suppress(Timeout):  # the store's machine may only be paused
-                    self._hear()
+                is_due, self._is_look_due = self._is_look_due or self._has_agent, False
+                if is_due or any(it() for it in filter(None, (it() for it in self._needs))):
+                    with suppress(Timeout):  # the store's machine may only be paused
+                        self._hear()
                 if self._stopped.wait(self.pause_s):
                     break
                 self._do_duties()
@@ -145,11 +155,12 @@ class Listener:
         PyTorch prints a stack trace at a call to a store that has gone. So a destroyed group gets no note,
         unless its store is torchrun's; and a rank that takes the store with it lets the others hear first.
         """
-        has_agent = os.environ.get("TORCHELASTIC_USE_AGENT_STORE") == "True"
-        may_write = has_agent if self._group.is_gone else self._stopped.is_set()
+        has_agent = self._has_agent
+        takes_store = bool(self.board.own_connection) and self.rank == 0 and not has_agent
+        is_there = has_agent or takes_store or time.monotonic() < self._looked_at + 4 * self.pause_s
+        may_write = has_agent if self._group.is_gone else self._stopped.is_set() and is_there
         if not may_write or self._is_store_closed:
             return
-        takes_store = bool(self.board.own_connection) and self.rank == 0 and not has_agent
         asked = {job: request[0] for job, request in self.asked.copy().items()}
         note = {"rank": self.rank, "asked": asked, "takes_store": takes_store}
         self.board.append("news", note, may_be_late=has_agent)

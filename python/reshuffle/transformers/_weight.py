@@ -39,11 +39,11 @@ class Means(TorchFunctionMode):
         kwargs: Mapping[str, Any] | None = None,
     ) -> Any:
         result = func(*args, **kwargs or {})
-        if func is functional.cross_entropy or func is functional.nll_loss:
+        is_a_loss = func is functional.cross_entropy or func is functional.nll_loss
+        if is_a_loss and not torch.compiler.is_compiling():
             self._note(func, result, args, kwargs or {})
         return result
 
-    @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _note(self, func: Any, mean: torch.Tensor, args: Sequence[Any], kwargs: Mapping[str, Any]) -> None:
         given = _SIGNATURES[func].bind(*args, **kwargs).arguments
         target, weights = given["target"], given.get("weight")

@@ -30,6 +30,8 @@ class LengthCheck:
 
     # What `next_pass_length` has said of a pass that was read through. A loader of 0.5.0 lacks it.
     _late_answer: int | None = None
+    # Whether the program has asked that in the middle of a pass, and so goes by the answers within its loop.
+    _asks_within = False
 
     def __init__(self, whole: int) -> None:
         self.whole = whole
@@ -44,10 +46,24 @@ class LengthCheck:
         self._tail: object = None
         self._tail_epoch = 0
 
+    @property
+    def is_in_step(self) -> bool:
+        """Whether no commit has been behind the batches that were handed out."""
+        return not self._reads_ahead
+
     def note_word(self) -> None:
         """The program has accounted for those batches, or has been told of them."""
         _exit.settle(self._tail)
         self._tail = self._late_answer = None
+
+    def note_named_epoch(self) -> None:
+        """A length that was asked for just before may have been meant for that epoch."""
+        answer = None if self._asks_within else self._late_answer
+        self.note_word()
+        self._late_answer = answer
+
+    def note_lag(self, *, is_behind: bool) -> None:
+        self._reads_ahead |= is_behind
 
     def load(self, saved: Saved) -> None:
         self._step_batches, self._steps_at_end = saved.step_batches, saved.steps_at_end
@@ -64,8 +80,9 @@ class LengthCheck:
     def note_whole(self) -> None:
         self._was_asked, self._knows_whole = True, self._knows_whole or not is_in_a_progress_bar()
 
-    def note_pass(self, late_answer: int | None) -> None:
+    def note_pass(self, late_answer: int | None, *, is_within: bool) -> None:
         self._knows_pass, self._late_answer = True, late_answer
+        self._asks_within |= is_within
 
     def check_answer(self, batches: int) -> None:
         """Raises if the loop begins a pass, and may have taken the last one's length for this one's."""
@@ -75,11 +92,11 @@ class LengthCheck:
                 "the last pass, whose last batch had no commit. To fix it, call loader.set_epoch(epoch) "
                 "before each pass, and ask after that"
             )
+        self._late_answer = None
 
-    def note_commit(self, before: Mark | None, mark: Mark, *, is_behind: bool) -> None:
+    def note_commit(self, before: Mark | None, mark: Mark) -> None:
         since = before.batches if before and before.epoch == mark.epoch else 0
         batches = mark.batches - since
-        self._reads_ahead |= is_behind
         if mark.is_last or mark.epoch != self._tail_epoch:
             self.note_word()
         self._has_short_step = mark.is_last and batches < self._step_batches

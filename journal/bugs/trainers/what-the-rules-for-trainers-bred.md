@@ -1,0 +1,21 @@
+# What the rules for trainers bred
+
+**Found by** a tester of those rules.
+
+**How it showed.** Five right programs broke, and two wrong answers had been missed:
+
+| program | what happened | now |
+|---|---|---|
+| It carries gradients, and asks for the length just before `set_epoch` | It got the short resumed pass's, and cut the next epoch | That pass raises, unless the loop also asks within its passes |
+| A filter drops one rank's last batch, and all then ask for the length | Only some ranks waited for the next epoch, and the job hung | A loop that has come to the end itself has left the pass |
+| A new loader takes over while the old one's prefetcher reads | Exit status 1 | The old loader owes nothing, unless it commits again |
+| Rank 0 destroys its group seconds before the others | Their listeners printed stack traces | A listener rests once no loader may take a step |
+| A model that is compiled with `fullgraph` is evaluated | A crash | Nothing is noted while it compiles |
+| Missed: a loader from before the process group skips a batch | No rank heard | It begins to listen with its first epoch |
+| Missed: a forked rank's prefetcher swallows an error | Exit status 0, since `os._exit` runs no handler | That call is wrapped, in such a process, once it owes something |
+
+**Cause.** The first rules knew a pass only by its last batch and its commits, and a process only by one loader and `atexit`.
+
+**Fix.** As in the table. Behind a prefetcher nothing shows that a loop has left its pass, so there it must name its epochs. A rank that keeps its loader, or under a framework its iterator, can still print that trace.
+
+**Tests.** The last ones of `tests/test_questions_and_looks.py`, `test_errors_on_threads.py` and `test_skipped_batches.py`.
