@@ -140,7 +140,7 @@ def test_one_rank_of_a_split_model_may_peek_before_the_others_have_come_to_the_e
 
 
 PEEKS_AFTER_THE_OTHER_HAS_LEFT = """
-import sys, time, torch.distributed as dist, reshuffle
+import atexit, sys, threading, torch.distributed as dist, reshuffle
 from torch.utils.data import DataLoader
 from reshuffle.torch import Dataset, EpochLoader
 
@@ -156,7 +156,11 @@ def main():
     elif sys.argv[3] == "destroy":
         dist.destroy_process_group()
 
+def refuse(_thread):
+    raise RuntimeError("can't create new thread at interpreter shutdown")
+
 main()
+atexit.register(setattr, threading.Thread, "start", refuse)  # as Python 3.12.2 does
 """
 
 

@@ -2,11 +2,13 @@
 
 from contextlib import nullcontext
 from itertools import islice
+from unittest.mock import patch
 
 import pytest
 
 import reshuffle
 from loop_judge import new_loader, places_in
+from reshuffle._course import Course
 from test_epoch_loader import ORDER, train
 from wrappers import ahead
 
@@ -88,3 +90,12 @@ def test_a_length_from_just_before_set_epoch_is_checked_unless_the_loop_always_a
     loader.set_epoch(1)
     with nullcontext() if asks_within else pytest.raises(reshuffle.Error, match="ask after that"):
         next(iter(loader))
+
+
+def test_a_prefetcher_may_hand_out_the_last_batch_during_the_question(socket):
+    loader, _ = resumed_after(socket, 4)
+    list(islice(batches := iter(loader), 8))
+    loader.commit(2, ahead=True)
+    awaits_commit = Course.awaits_commit.fget
+    with patch.object(Course, "awaits_commit", property(lambda it: (awaits_commit(it), list(batches))[0])):
+        assert (loader.next_pass_length(), loader.dataset.part.epoch) == (9, 0)

@@ -2,7 +2,7 @@
 
 **Found by** a tester of those rules.
 
-**How it showed.** Five right programs broke, and two wrong answers had been missed:
+**How it showed.** Six right programs broke, and three wrong answers had been missed:
 
 | program | what happened | now |
 |---|---|---|
@@ -11,6 +11,8 @@
 | A new loader takes over while the old one's prefetcher reads | Exit status 1 | The old loader owes nothing, unless it commits again |
 | Rank 0 destroys its group seconds before the others | Their listeners printed stack traces | A listener rests once no loader may take a step |
 | A model that is compiled with `fullgraph` is evaluated | A crash | Nothing is noted while it compiles |
+| A rank exits under Python 3.12.2 | It could start no thread for its note, so others printed stack traces | The note takes no thread |
+| Missed: a prefetcher hands out the last batch during the question | The loader still moved, at the 302nd resume | Within a pass the answer comes from what has been read, and opens nothing |
 | Missed: a loader from before the process group skips a batch | No rank heard | It begins to listen with its first epoch |
 | Missed: a forked rank's prefetcher swallows an error | Exit status 0, since `os._exit` runs no handler | That call is wrapped, in such a process, once it owes something |
 

@@ -163,7 +163,8 @@ class Listener:
             return
         asked = {job: request[0] for job, request in self.asked.copy().items()}
         note = {"rank": self.rank, "asked": asked, "takes_store": takes_store}
-        self.board.append("news", note, may_be_late=has_agent)
+        self.board.is_parting = True
+        self.board.append("news", note)
         if takes_store:
             wait_until(self._have_all_left, 1.5 * self.pause_s, pause_s=self.pause_s / 10)
 

@@ -98,6 +98,8 @@ class Board:
     def __init__(self, name: str, ranks: int) -> None:
         self.look_every_s = max(LOOK_EVERY_S, ranks / LOOKS_PER_S)
         self._prefix, self._ranks = f"reshuffle/board/{name}/", ranks
+        self.is_parting = False
+        """Makes calls with no group and no timeout, which takes a thread that an exit may not start."""
         self._world = weakref.ref(dist.group.WORLD)
         # The trainer may block the group's own connection, as when NCCL sets up a group's first collective.
         store = default_store()
@@ -145,13 +147,9 @@ class Board:
 
         return wait_for(look, whom, timeout_s, pause_s=self.look_every_s)
 
-    def append(self, topic: str, note: object, *, may_be_late: bool = False) -> None:
-        """Adds to a topic's list of notes.
-
-        Args:
-            may_be_late: Whether the store is known to outlast the process group, which may have gone.
-        """
-        store = (may_be_late and self.own_connection) or self._store()
+    def append(self, topic: str, note: object) -> None:
+        """Adds to a topic's list of notes."""
+        store = self._store()
         store.append(self._prefix + topic, json.dumps(note) + "\n")
         store.add(f"{self._prefix}{topic}/count", 1)
 
@@ -167,6 +165,8 @@ class Board:
 
     def _store(self) -> Any:
         """Keeps no reference to the group's store, whose file or port must go when the group is destroyed."""
+        if self.is_parting and self.own_connection:
+            return self.own_connection
         if dist.group.WORLD is None or self._world() is not dist.group.WORLD:
             raise Error(
                 "the process group has been destroyed; make a new dataset, and a new loader or stream"
