@@ -152,7 +152,7 @@ impl Launch {
             self.wait_while(&mut meeting.attendee, &record, is_taken)?;
         }
         if let Some(claimant) = Claimant::new(self, &start)? {
-            self.wait_while(&mut meeting.attendee, &record, || claimant.take_over(start.claims_from))?;
+            self.wait_while(&mut meeting.attendee, &record, || self.claim_the_job(&claimant, &start))?;
         }
         if start.succeeds_another {
             let awaited = format!("the worker of the machine that was {} to stop", start.worker);
@@ -533,7 +533,7 @@ impl Launch {
         let (mut recorded, mut predecessor) = (None, None);
         if roles.has_first_master() && self.args.has_etcd() {
             match self.look_in_etcd(job, preparation, &mut found.stranger)? {
-                Ok(found) => (recorded, predecessor) = (found.0, Some(found.1)),
+                Ok(found) => (recorded, predecessor) = (found.0, Some(found.1.into())),
                 Err(awaited) => return Ok(Readiness::Awaits(awaited)),
             }
         }

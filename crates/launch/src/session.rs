@@ -182,12 +182,14 @@ impl<'a> Session<'a> {
         self.is_leaving || self.has_begun() && self.situation.is_rejoining
     }
 
-    /// The workers that the job has gone on or come to its end without. Their commands would save an older state.
+    /// The workers that the launch has succeeded without. Their commands would save an older state.
     pub fn left_out(&self) -> Vec<String> {
-        let Some(LaunchReport { outsiders, silent, .. }) = &self.leaders_word else { return Vec::new() };
-        let unheard =
-            silent.iter().chain(&self.attendee.roll().silent).filter(|_| self.has_seen_the_others_out);
-        outsiders.iter().chain(unheard).cloned().collect()
+        let leaders_word = self.leaders_word.as_ref().filter(|_| self.has_seen_the_others_out);
+        leaders_word
+            .into_iter()
+            .flat_map(|it| it.silent.iter().chain(&self.attendee.roll().silent))
+            .cloned()
+            .collect()
     }
 
     /// Waits until the command may start. Returns an exit code if a signal comes first.
@@ -421,7 +423,10 @@ impl<'a> Session<'a> {
             self.outsiders.update(&reports);
             self.attendee.report_outsiders(self.outsiders.clone());
         }
-        let cause = reports.iter().filter(|it| it.leads).find_map(|it| it.should_leave.clone());
+        let cause = reports
+            .iter()
+            .filter(|it| it.leads && !it.is_worker_silent)
+            .find_map(|it| it.should_leave.clone());
         if self.start.lets_machines_leave && (cause.is_some() || self.cause_to_leave.is_some()) {
             self.attendee.set_asks_to_leave(cause.is_some());
             self.cause_to_leave = cause.or(self.cause_to_leave.take());
@@ -642,9 +647,10 @@ impl<'a> Session<'a> {
         if self.start.needs_the_head && !has_nodes {
             return silence < TELL_OF_SUCCESS_WITHIN;
         }
-        let patience = match has_nodes && !self.have_all_ended {
-            true => self.launch.longest_silence().max(ALL_ENDED_AFTER),
-            false => ALL_ENDED_AFTER,
+        let patience = match (self.have_all_ended, has_nodes) {
+            (true, _) => ALL_ENDED_AFTER,
+            (false, true) => self.launch.longest_silence().max(TELL_OF_SUCCESS_WITHIN),
+            (false, false) => TELL_OF_SUCCESS_WITHIN,
         };
         silence.min(self.attendee.now() - self.others_ran_at) < patience
     }

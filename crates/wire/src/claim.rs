@@ -12,10 +12,13 @@ pub type Handovers = BTreeMap<String, u32>;
 pub struct LaunchClaim {
     pub launch: LaunchId,
     /// The incarnation of its head. Launches that know nothing of each other may have one id, but not one head.
+    /// It is zero once the job has gone on under another name.
     pub head: u64,
     /// The size of the largest launch whose commands may still run. Its permits last longest.
     pub machines: u32,
     pub handovers: Handovers,
+    /// The workers that are no longer members, as the launch's leader last said.
+    pub outsiders: Vec<String>,
     /// Every command of this launch is known to have ended, and every permit of an earlier one to have run out.
     pub is_clean: bool,
 }
