@@ -278,3 +278,10 @@ def test_a_forked_rank_fails_its_exit_too(job):
     (rank := multiprocessing.get_context("fork").Process(target=swallow_an_error)).start()
     rank.join(PATIENCE_S)
     assert rank.exitcode == 1
+
+
+def test_a_prefetchers_thread_that_ends_by_system_exit_skips_no_batch(job):
+    (loader := new_loader(job.socket("w0"), collate_fn=sys.exit)).set_epoch(0)
+    assert isinstance(error_on_a_thread(list, loader), SystemExit)
+    with pytest.raises(reshuffle.PositionUnknown, match="ended in SystemExit"):
+        loader.set_epoch(1)

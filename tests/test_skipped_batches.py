@@ -6,9 +6,10 @@ import os
 import signal
 import threading
 import time
+from datetime import timedelta
 from functools import partial
 from itertools import islice
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 import torch.distributed as dist
@@ -120,3 +121,23 @@ def rest_with_no_loader(_rank, socket):
 
 def test_a_rank_with_no_loader_left_makes_no_call_to_a_store_that_may_have_gone(up, tmp_path):
     run_group(tmp_path, rest_with_no_loader, [up(1).socket("w0")] * 2)
+
+
+def skip_while_the_store_is_silent(rank, socket):
+    loader, woken = new_loader(socket, batch_size=4, collate_fn=raising_at(1)), threading.Event()
+    loader.set_epoch(0)
+    loader.next_pass_length()
+    silent = Mock(timeout=timedelta(seconds=30), add=lambda *_: woken.wait(60), check=lambda _: False)
+    if rank:
+        board = _listener.Listener.of(loader.dataset._known_group).board
+        dist.distributed_c10d._set_pg_timeout(timedelta(seconds=1))
+        with pytest.raises(OSError, match="a bad sample"):
+            next(batches := iter(loader))
+        with patch.object(board, "own_connection", silent), pytest.raises(RuntimeError, match="for 1 s"):
+            next(batches)
+        dist.distributed_c10d._set_pg_timeout(timedelta(seconds=60))
+        woken.set()
+
+
+def test_a_skip_fails_like_a_collective_call_if_the_store_is_silent(up, tmp_path):
+    run_group(tmp_path, skip_while_the_store_is_silent, [up(1).socket("w0")] * 2)

@@ -409,12 +409,15 @@ def losses_over_tokens(up, tmp_path, kind):
     from reshuffle.transformers import Trainer
 
     class Own(torch.nn.Embedding):
-        def forward(self, input_ids, labels):
+        def forward(self, input_ids, labels, ends=None):
             logits = 3 * super().forward(input_ids)[:, :-1]
             return {"loss": torch.nn.CrossEntropyLoss()(logits.flatten(0, 1), labels[:, 1:].flatten())}
 
     def collate(numbers):
         rows = [torch.arange(3, 6 + 2 * it) for it in numbers]
+        if kind == "flattened":  # one row, in which no label follows from another sample's token
+            labels = torch.cat([it.index_fill(0, torch.tensor(0), -100) for it in rows])
+            return {"input_ids": torch.cat(rows)[None], "labels": labels[None], "ends": torch.zeros(9)}
         ids = torch.nn.utils.rnn.pad_sequence(rows, batch_first=True)
         return {"input_ids": ids, "labels": ids.masked_fill(ids == 0, -100)}
 
@@ -432,7 +435,7 @@ def losses_over_tokens(up, tmp_path, kind):
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("kind", ["own", "bart"])
+@pytest.mark.parametrize("kind", ["own", "bart", "flattened"])
 def test_the_trainers_loss_is_over_all_tokens_whether_or_not_a_model_shifts_them(up, corpus, tmp_path, kind):
     loss, exact = losses_over_tokens(up, tmp_path, kind)
     assert loss == exact

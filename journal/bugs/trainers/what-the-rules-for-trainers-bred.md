@@ -2,7 +2,7 @@
 
 **Found by** a tester of those rules.
 
-**How it showed.** Six right programs broke, and three wrong answers had been missed:
+**How it showed.** Seven right programs broke, and five bugs had been missed:
 
 | program | what happened | now |
 |---|---|---|
@@ -13,6 +13,9 @@
 | A model that is compiled with `fullgraph` is evaluated | A crash | Nothing is noted while it compiles |
 | A rank exits under Python 3.12.2 | It could start no thread for its note, so others printed stack traces | The note takes no thread |
 | Missed: a prefetcher hands out the last batch during the question | The loader still moved, at the 302nd resume | Within a pass the answer comes from what has been read, and opens nothing |
+| A collator flattens a batch into one row | Evaluation raised, though the loss's own count was known | It raises only if that is not |
+| Missed: a rank skips a batch as the store's machine freezes | It waited for the store's own timeout | It fails at the group's, with an error that survivors catch |
+| Missed: a prefetcher's thread ends by `SystemExit` | That did not stand | It does |
 | Missed: a loader from before the process group skips a batch | No rank heard | It begins to listen with its first epoch |
 | Missed: a forked rank's prefetcher swallows an error | Exit status 0, since `os._exit` runs no handler | That call is wrapped, in such a process, once it owes something |
 

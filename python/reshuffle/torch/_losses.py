@@ -102,7 +102,7 @@ class Watch:
         if (world := self._world()) is None or world is not dist.group.WORLD:
             raise MembershipMismatch("the process group was destroyed during this wait; make a new dataset")
         for socket, place in self._places.items():
-            _check_no_loss(socket, place, now - self._began, _timeout_s(world), is_elastic=self._may_restart)
+            _check_no_loss(socket, place, now - self._began, timeout_of(world), is_elastic=self._may_restart)
         if not (self._minds_evictions and (evicted := self._evicted())):
             self._had_all = now
         elif now >= self._had_all + MISMATCH_GRACE_S:
@@ -161,7 +161,7 @@ def _would_end_the_launch() -> bool:
     return most is not None and int(os.environ.get("TORCHELASTIC_RESTART_COUNT", "0")) >= int(most)
 
 
-def _timeout_s(group: "dist.ProcessGroup") -> float:
+def timeout_of(group: "dist.ProcessGroup") -> float:
     """How long its collective calls wait. A backend that does not say is taken to wait for ever."""
     with suppress(AttributeError, RuntimeError, ValueError):
         backends = map(cast(Any, group)._get_backend, cast(Any, group)._device_types)

@@ -4,6 +4,7 @@ A collective call would not do: the rank that has to hear may be inside another 
 """
 
 import json
+import math
 import pickle
 import threading
 import weakref
@@ -16,6 +17,7 @@ from typing import Any
 import torch.distributed as dist
 
 from reshuffle import Error, Timeout
+from reshuffle.torch._losses import timeout_of
 from reshuffle.torch._waits import wait_for
 
 SAVE_PATIENCE_S = 10.0
@@ -28,6 +30,10 @@ LOOKS_PER_S = 5000
 
 class StoreLost(Error, dist.DistNetworkError):
     """It is PyTorch's error too, for programs that catch that."""
+
+
+class StoreSilent(Timeout, dist.DistNetworkError):
+    """Likewise, since a collective call would have failed by now."""
 
 
 @dataclass(frozen=True)
@@ -53,7 +59,7 @@ class TimedStore:
         thread.start()
         thread.join(self.patience_s)
         if not answer.done():
-            raise Timeout(f"the process group's store has not answered for {self.patience_s:.0f} s")
+            raise StoreSilent(f"the process group's store has not answered for {self.patience_s:.0f} s")
         if isinstance(error := answer.exception(), dist.DistNetworkError):
             raise StoreLost(
                 f"the process group's store has gone, as when rank 0 ends first ({error}); look at that "
@@ -66,10 +72,16 @@ def default_store() -> Any:
     return dist.distributed_c10d._get_default_store()
 
 
+def _patience_s(store: Any) -> float:
+    """A store of the program's own may have a longer timeout than its group."""
+    world = dist.group.WORLD
+    return float(min(store.timeout.total_seconds(), timeout_of(world) if world else math.inf))
+
+
 def group_store(prefix: str | None = None, *, is_saving: bool = False) -> Any:
     """Its calls raise `Timeout` when the group's collectives would, or sooner in a save."""
     store = default_store()
-    patience_s = SAVE_PATIENCE_S if is_saving else store.timeout.total_seconds()
+    patience_s = SAVE_PATIENCE_S if is_saving else _patience_s(store)
     return TimedStore(dist.PrefixStore(prefix, store) if prefix else store, patience_s)  # type: ignore[attr-defined]
 
 
@@ -154,9 +166,9 @@ class Board:
         store.add(f"{self._prefix}{topic}/count", 1)
 
     def listed(self, topic: str, known: int = 0) -> list[Any]:
-        """A topic's notes after the first `known`. It costs one short call if there are none."""
+        """A topic's notes after the first `known`. It costs only short calls if there are none."""
         store, key = self._store(), self._prefix + topic
-        has_more = store.add(f"{key}/count", 0) > known
+        has_more = store.check([f"{key}/count"]) and int(store.get(f"{key}/count")) > known
         return list(map(json.loads, store.get(key).splitlines()[known:])) if has_more else []
 
     def is_first(self, topic: str) -> bool:
@@ -172,4 +184,4 @@ class Board:
                 "the process group has been destroyed; make a new dataset, and a new loader or stream"
             )
         store = self.own_connection or default_store()
-        return TimedStore(store, store.timeout.total_seconds())
+        return TimedStore(store, _patience_s(store))
