@@ -6,6 +6,7 @@ import shutil
 from collections.abc import Callable, Iterable
 from contextlib import closing
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -45,6 +46,29 @@ def test_a_job_is_told_where_its_manifest_has_gone(
     line = refusal("run", "--dir", tmp_path / "m0", *flags, manifest, "--", "true")
     former = line.partition("give --manifest ")[2].partition(". ")[0]
     assert set(launch(tmp_path, [1], *flags, former, machines=1)[0][0][0]) == set(rest)
+
+
+def test_a_former_manifest_has_the_views_and_serves_keys_that_only_read(
+    folder: Path, samples: Samples, store: Any, url: str, listing: Listing
+) -> None:
+    blocked, *rest = samples
+    output_of("index", folder, "--manifest", url, "--block", listing([blocked]), "--view", "v")
+    (folder / "class0/new").write_text("new")
+    former = output_of("index", folder, "--manifest", url).partition("give it --manifest ")[2].split()[0]
+    store.interfere = lambda it: (
+        (it.command == "PUT" or not (store.root / it.path[1:]).exists()) and (403, b"")
+    )
+    assert (visible(folder, former), visible(folder, former, view="v")) == (set(samples), set(rest))
+
+
+def test_making_a_view_leads_to_no_other_manifest(
+    tmp_path: Path, folder: Path, samples: Samples, manifest: str, listing: Listing
+) -> None:
+    output_of("index", folder, "--manifest", manifest, "--exclude", "class0")
+    view = ["--view", "v", "--block", listing([max(samples)])]
+    assert "class0" in refusal("index", folder, "--manifest", manifest, *view)
+    line = ["--corpus", folder, "--dir", tmp_path / "run", "--manifest", f"{manifest}-moved", *view[:2]]
+    assert "Only if the corpus has never had one" in refusal("run", *line, "--", "true")
 
 
 def test_a_link_is_never_replaced_and_has_its_targets_views(
@@ -92,7 +116,12 @@ def test_a_new_job_leaves_new_files_out(
 
 @pytest.mark.parametrize(
     ("manifest", "trouble"),
-    [("path", "set aside"), ("url", "set aside"), ("path", "damaged")],
+    [
+        ("path", "set aside"),
+        ("url", "set aside"),
+        ("url", "set aside, and the master is new"),
+        ("path", "damaged"),
+    ],
     indirect=["manifest"],
 )
 def test_nodes_that_restart_leave_the_manifest_as_it_is(
@@ -109,11 +138,11 @@ def test_nodes_that_restart_leave_the_manifest_as_it_is(
         start()
         wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
         nodes.epoch(0)
-        for name in ("m0", "s0"):
-            nodes.stop(name)
-        nodes.stop("w0", wiped=True)
+        nodes.stop("s0")
+        nodes.stop("m0", wiped="master" in trouble)
+        nodes.stop("w0", wiped="master" not in trouble)
         shutil.rmtree(tmp_path / "cache", ignore_errors=True)
-        if trouble == "set aside":
+        if "set aside" in trouble:
             (folder / "class0/new").write_text("new")
             output_of("index", folder, "--manifest", manifest)
         else:

@@ -684,14 +684,12 @@ def test_a_manifest_in_the_line_does_not_hide_a_change_to_its_files(site, corpus
     assert_refused_by_all(site.launch("ab", *flags, command=["true"]), key)
 
 
-def test_a_new_job_refuses_a_corpus_that_has_outgrown_its_manifest(site, corpus, tmp_path):
+def test_a_new_job_keeps_to_a_manifest_that_its_corpus_has_outgrown(site, corpus, tmp_path):
     subprocess.run(["reshuffle", "index", "corpus", "--manifest", "manifest"], cwd=tmp_path, check=True)
     assert site.start("a", "--manifest", "manifest", command=["true"]).exit_code() == 0
     (tmp_path / "corpus/new").write_bytes(b"new")
-    assert_refused_by_all(
-        [site.start("a", "--manifest", "manifest", "--new-job", command=["true"])], "was added"
-    )
-    train([site.start("a", "--manifest", "manifest")], 0, corpus)
+    train([machine := site.start("a", "--manifest", "manifest", "--new-job")], 0, corpus)
+    assert "1 file is new" in machine.log.read_text()
 
 
 def test_a_new_job_is_not_given_the_rows_that_were_staged_for_its_manifest(site, tmp_path):

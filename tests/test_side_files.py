@@ -44,6 +44,38 @@ def test_a_running_job_follows_its_link(
     assert keys_of(job, 1) == set(rest)
 
 
+@pytest.mark.parametrize("link", ["of the file", "of its folder"])
+def test_a_running_job_keeps_to_its_manifest_when_its_link_moves_on(
+    up: Up,
+    tmp_path: Path,
+    folder: Path,
+    samples: Samples,
+    path: Path,
+    listing: Listing,
+    take_down: TakeDown,
+    link: str,
+) -> None:
+    early, late, dropped, *rest = samples
+    write_corpus(tmp_path / "other", 7, 300)
+    output_of("index", tmp_path / "other", "--manifest", other := tmp_path / "v2/job")
+    for name, target in [("latest", path), ("next", other)]:
+        (tmp_path / name).symlink_to(target if link == "of the file" else target.parent)
+    take_down(path, [early])
+    given = tmp_path / ("latest" if link == "of the file" else "latest/job")
+    job = up(1, "--job", "ours", "--manifest", given, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    (tmp_path / "next").replace(tmp_path / "latest")
+    take_down(path, [late])
+    assert keys_of(job, 1) == {dropped, *rest}
+    code = command("corpus", job.run, "drop", "--keys", listing([dropped])).returncode
+    job.kill("m0")
+    job.restart("m0")
+    wait_until(lambda: "not this job's manifest" in job.log.read_text() + job.command("status"), "it says so")
+    assert not [*other.parent.glob("job.takedown-*"), *other.parent.glob("job.change-*")]
+    anew = up(1, "--job", "ours", "--manifest", path, "--readers", 2, corpus=folder)
+    assert code != 0 or keys_of(anew, 0) == set(rest)
+
+
 @pytest.mark.parametrize("missing", ["job.takedown-1", "job"])
 def test_a_running_job_waits_for_a_file_that_is_missing(
     up: Up,

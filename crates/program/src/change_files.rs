@@ -12,7 +12,7 @@ use reshuffle_plan::JobSpec;
 use reshuffle_wire::record::JobName;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{pinning::ManifestPlace, side_files};
+use crate::{course::Course, pinning::ManifestPlace, side_files};
 
 /// Where files cannot be listed, so many numbers after the last are tried.
 const LONGEST_GAP_SOUGHT: usize = 8;
@@ -86,8 +86,8 @@ fn head_of(fields: &[u8]) -> String {
 /// One series, beside each name on the way to a manifest, since a link may be pointed at another copy. Those beside the
 /// manifest itself come last.
 pub struct Series<E = Entry> {
-    given: Vec<ManifestPlace>,
     patience: Patience,
+    course: Course,
     names: Vec<ChangeFiles<E>>,
     /// How often what the files hold has been seen to change.
     version: u64,
@@ -96,24 +96,28 @@ pub struct Series<E = Entry> {
 impl<E: Kind> Series<E> {
     /// Reads nothing yet. There may be several names of the manifest that do not lead to each other.
     pub fn beside(given: Vec<ManifestPlace>, patience: Patience) -> Self {
-        Self { given, patience, names: Vec::new(), version: 0 }
+        Self { course: Course::of(given), patience, names: Vec::new(), version: 0 }
     }
 
     /// If it succeeds, this has all that was written before it began. It reads only the files that have changed.
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
-        let names =
-            self.given.iter().map(ManifestPlace::through_links).collect::<Result<Vec<_>, _>>()?.concat();
+        let (names, manifests) = self.course.follow()?;
         if !names.iter().map(ToString::to_string).eq(self.names.iter().map(|it| it.manifest.to_string())) {
             self.version += u64::from(!self.names.is_empty());
             self.names = Vec::from_iter(names.into_iter().map(|it| ChangeFiles::beside(it, self.patience)));
         }
         let surveys = self.names.iter().map(ChangeFiles::survey).collect::<Result<Vec<_>, _>>()?;
-        let confirmed = self.given.iter().try_for_each(|it| it.confirm(self.patience));
+        let confirmed = manifests.iter().try_for_each(|it| it.confirm(self.patience));
         // Files may outlast their manifest. But a mount point must not be given any, nor make this forget one.
         let mut names =
             self.names.iter_mut().zip(surveys).filter(|it| confirmed.is_ok() || it.0.files.is_empty());
         let outcome = names.try_for_each(|(files, survey)| files.take_in(&survey, &mut self.version));
         confirmed.and(outcome)
+    }
+
+    /// From now on it fails if links lead to a place that has never had the manifest with this digest.
+    pub fn insist_on(&mut self, digest: [u8; 32]) {
+        self.course.digest = Some(digest);
     }
 
     /// Changes whenever [`Self::catch_up`] finds that the files hold something else.

@@ -31,6 +31,12 @@ pub fn index_at(
     let (found, home) = (found.map(|it| place.check_kind(None, it)).transpose()?, place.home()?);
     let leads_elsewhere = home.to_string() != place.to_string();
     if let Some(found) = &found {
+        ensure!(
+            corpus.view.is_none() || found.selection() == corpus.selection,
+            "{place} was made with `{}`, and a view is made of that; give those flags too. To change them for all new \
+             jobs, first run this without --view",
+            found.selection()
+        );
         // Without the files that hold only taken-down samples, indexing would make a manifest that no job of this one can use.
         let has_takedowns =
             Takedowns::read(place).is_ok_and(|it| !it.is_empty() && it.apply_to(found).is_ok());
@@ -87,6 +93,7 @@ fn upload(shared: &SharedManifest, made: &Manifest, former: Option<[u8; 32]>) ->
             "cannot keep the former manifest as {}, which is another; move that away",
             aside.0
         );
+        ManifestPlace::Url(shared.clone()).note_as_set_aside(there.digest())?;
         shared.replace(Content::File(&file))?;
         there = fetch(shared)?;
     }

@@ -28,6 +28,8 @@ pub const FOUND: &str = "found-";
 /// How the extension of each kind of file begins.
 const STEMS: [&str; 7] = [CHANGE, TAKEDOWN, WITNESS, REACHED, ADDED, VIEW, FOUND];
 
+/// The extensions of the manifests that were set aside from a URL, one on each line.
+const SET_ASIDE: &str = "made-aside";
 const MOST_LINKS: usize = 40;
 
 impl ManifestPlace {
@@ -68,10 +70,29 @@ impl ManifestPlace {
         Ok(was_set_aside.then_some(former))
     }
 
-    /// How the digests begin of the manifests that were set aside from here, as far as a listing shows them.
+    /// How the digests begin of the manifests that were set aside from here, as far as a listing or the note shows them.
     pub fn digests_set_aside(&self) -> Result<Vec<[u8; 8]>, CorpusError> {
-        let endings = self.home()?.list("", Patience::Waits)?.unwrap_or_default().into_keys();
-        Ok(endings.filter_map(|it| u64::from_str_radix(&it, 16).ok()).map(u64::to_be_bytes).collect())
+        let home = self.home()?;
+        let names = match home.list("", Patience::Waits)? {
+            Some(listed) => Vec::from_iter(listed.into_keys()),
+            None => home.noted_as_set_aside()?,
+        };
+        Ok(names.iter().filter_map(|it| u64::from_str_radix(it, 16).ok()).map(u64::to_be_bytes).collect())
+    }
+
+    /// For those who may not list.
+    pub(crate) fn note_as_set_aside(&self, digest: [u8; 32]) -> Result<()> {
+        let names = [self.noted_as_set_aside()?, vec![set_aside_extension(digest)]].concat();
+        self.beside(SET_ASIDE).replace(names.join("\n").as_bytes())
+    }
+
+    fn noted_as_set_aside(&self) -> Result<Vec<String>, CorpusError> {
+        let note = match self.read_beside(SET_ASIDE, Patience::Waits) {
+            // Keys that see nothing beside the manifest cannot open one that was set aside either.
+            Err(error) if error.leaves_open_whether_it_exists() => None,
+            outcome => outcome?,
+        };
+        Ok(String::from_utf8_lossy(&note.unwrap_or_default()).lines().map(String::from).collect())
     }
 
     /// The values of `--exclude` that keep this manifest, and all that is kept beside it, out of a corpus that holds it.

@@ -58,6 +58,7 @@ pub struct Takedowns {
     /// Where any links lead.
     home: ManifestPlace,
     places: Series<Takedown>,
+    is_of_a_copy: bool,
 }
 
 impl Takedowns {
@@ -75,8 +76,15 @@ impl Takedowns {
             ManifestPlace::Url(_) => None,
         };
         let places = Series::beside(original.iter().chain([manifest]).cloned().collect(), patience);
-        let manifest = original.unwrap_or_else(|| manifest.clone());
-        Self { home: manifest.clone(), manifest, places }
+        let (is_of_a_copy, manifest) = (original.is_some(), original.unwrap_or_else(|| manifest.clone()));
+        Self { home: manifest.clone(), manifest, places, is_of_a_copy }
+    }
+
+    /// For a job on the whole manifest with this digest. Links that have moved on to another are then noticed at once.
+    #[must_use]
+    pub fn of_the_job_on(mut self, digest: Option<[u8; 32]>) -> Self {
+        digest.inspect(|&it| self.places.insist_on(it));
+        self
     }
 
     /// The `--manifest` that the user has given.
@@ -104,7 +112,9 @@ impl Takedowns {
             }
             outcome => outcome.map_err(CorpusError::lasting_if_withheld)?,
         }
-        self.home = self.manifest.home()?;
+        // A private job's copy comes last, and has no notes.
+        let own = self.places.last().filter(|_| !self.is_of_a_copy).map(|it| it.manifest.clone());
+        self.home = own.map_or_else(|| self.manifest.home(), Ok)?;
         Ok(())
     }
 

@@ -42,9 +42,13 @@ impl ManifestPlace {
     pub fn viewed_as(&self, view: Option<&ViewName>) -> Self {
         let Some(name) = view else { return self.clone() };
         let beside = |manifest: &Self| manifest.beside(&format!("{VIEW}{name}"));
-        let names =
-            Some(self).filter(|it| matches!(it, Self::Path(_))).and_then(|it| it.through_links().ok());
-        names.iter().flatten().map(beside).find(|it| !it.is_shown_absent()).unwrap_or_else(|| beside(self))
+        let names = self.through_links().ok().filter(|it| it.len() > 1);
+        names
+            .iter()
+            .flatten()
+            .map(beside)
+            .find(|it| matches!(it.exists(), Ok(true)))
+            .unwrap_or_else(|| beside(self))
     }
 
     /// This manifest or its view, which must exist.
@@ -115,6 +119,10 @@ impl ManifestPlace {
     /// The error for a view that is not there. It names those that are.
     pub fn no_view(&self, name: &ViewName) -> CorpusError {
         const MOST_NAMED: usize = 10;
+        // To make the view where the manifest is missing would make one there that has no takedowns.
+        if let Some(Err(error)) = (!matches!(self.exists(), Ok(true))).then(|| self.open_existing()) {
+            return error;
+        }
         let mut others = self.names_of_views();
         others.truncate(MOST_NAMED);
         let others =

@@ -10,6 +10,7 @@ use crate::{
     error::{DENIED, GRANT_ALL, MAY_EXIST, WITHHELD},
     file_kind::marks,
     progress::ProgressMeter,
+    set_aside_extension,
     source::{Content, File, LoneObject, Patience, Stamp},
 };
 
@@ -193,6 +194,14 @@ impl SharedManifest {
         let is_served =
             |it: &str| Ok::<_, CorpusError>(self.served_beside(&[it.into()], patience)?[0].is_some());
         if is_served(WITNESS)? || is_served(FIRST_CHANGE)? {
+            return Ok(true);
+        }
+        // One that was set aside has no witness of its own.
+        let is_set_aside =
+            |it: &Self| self.0.path().len() == it.0.path().len() + 1 + set_aside_extension([0; 32]).len();
+        if let Some(former) = self.without_extension().filter(is_set_aside)
+            && former.served_beside(&[WITNESS.into()], patience)?[0].is_some()
+        {
             return Ok(true);
         }
         self.leave_a_witness();

@@ -1,0 +1,78 @@
+//! The names beside which a job's files lie, while links are pointed elsewhere under it.
+//!
+//! A link that now leads to a copy of the manifest adds that place to the earlier ones. One that has moved on to another
+//! manifest, as `latest` does, takes no job along.
+
+use std::path;
+
+use reshuffle_corpus::{CorpusError, Manifest};
+
+use crate::pinning::ManifestPlace;
+
+pub struct Course {
+    given: Vec<ManifestPlace>,
+    /// The names through which the given ones last led to the job's manifest.
+    last: Vec<ManifestPlace>,
+    /// Those through which they did before.
+    earlier: Vec<ManifestPlace>,
+    /// That of the job's manifest, or else of the first that was seen.
+    pub digest: Option<[u8; 32]>,
+}
+
+impl Course {
+    pub fn of(given: Vec<ManifestPlace>) -> Self {
+        Self { given, last: Vec::new(), earlier: Vec::new(), digest: None }
+    }
+
+    /// The names that count now, with the manifest's own last. With them come those at which a manifest must be.
+    pub fn follow(&mut self) -> Result<(Vec<ManifestPlace>, Vec<ManifestPlace>), CorpusError> {
+        let typed =
+            self.given.iter().map(ManifestPlace::through_links).collect::<Result<Vec<_>, _>>()?.concat();
+        let now = Vec::from_iter(typed.iter().map(in_its_real_folder));
+        let is_among = |names: &[ManifestPlace], name: &ManifestPlace| {
+            names.iter().any(|it| it.to_string() == name.to_string())
+        };
+        let (given, home) = (&self.given[0], &now[now.len() - 1]);
+        let is_direct = now.len() == 1 && is_among(&now, given);
+        let mut manifests = self.given.clone();
+        if is_direct && self.last.is_empty() || is_among(&self.last, home) || self.has_had_ours(home)? {
+            self.earlier.append(&mut self.last);
+            self.earlier.retain(|it| !is_among(&now, it) && !it.is_shown_absent());
+            self.digest = self.digest.or_else(|| digest_at(home));
+            self.last = now;
+        } else if let Some(former) = self.last.last() {
+            manifests = vec![former.clone()];
+        } else {
+            return Err(CorpusError::unusable(
+                given.to_string(),
+                format!("now leads to {home}, which is not this job's manifest"),
+                "point the link back, or launch again with the job's own --manifest and --moved-from",
+            ));
+        }
+        Ok(([&self.earlier[..], &self.last].concat(), manifests))
+    }
+
+    /// Whether the job's manifest is at this home, or was set aside from it. A place with none contradicts nothing at first.
+    fn has_had_ours(&self, home: &ManifestPlace) -> Result<bool, CorpusError> {
+        let Some(ours) = self.digest else { return Ok(true) };
+        let Some(found) = digest_at(home) else { return Ok(self.last.is_empty()) };
+        Ok(found == ours
+            || self.last.last().and_then(digest_at) == Some(found)
+            || home.set_aside_as(ours)?.exists()?)
+    }
+}
+
+/// No link lies on the way to a URL, so none needs its digest.
+fn digest_at(place: &ManifestPlace) -> Option<[u8; 32]> {
+    let ManifestPlace::Path(path) = place else { return None };
+    Some(Manifest::open(path).ok()?.digest())
+}
+
+fn in_its_real_folder(name: &ManifestPlace) -> ManifestPlace {
+    let real = || {
+        let ManifestPlace::Path(path) = name else { return None };
+        let typed = path::absolute(path).ok()?;
+        Some(typed.parent()?.canonicalize().ok()?.join(typed.file_name()?)).filter(|real| *real != typed)
+    };
+    real().map_or_else(|| name.clone(), ManifestPlace::Path)
+}
