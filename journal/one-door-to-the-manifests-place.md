@@ -30,6 +30,7 @@ The answer is a `Result<Option<_>>`, and no type of its own. The only other way 
 
 ## Wrong guesses
 
+- That a job should go wherever its link leads now. [That lost a takedown and a drop](bugs/changes/a-link-took-a-job-along.md).
 - That a listing for a file's whole name shows that file. The client for Azure leaves it out, so a denied takedown was "missing". The listing is now for the name without its last character.
 - That a look should stop at a missing manifest. A manifest that has moved without its takedowns must be noticed, so the files are still read, and then the look fails. None is written back or forgotten meanwhile, since the place may be a bare mount point.
 - That keys which see no witness see nothing. They may see the first takedown, and `RESHUFFLE_NO_TAKEDOWNS=1` must not hide that.

@@ -76,6 +76,29 @@ def test_a_running_job_keeps_to_its_manifest_when_its_link_moves_on(
     assert code != 0 or keys_of(anew, 0) == set(rest)
 
 
+def test_a_views_master_that_restarts_after_its_link_has_moved_on_misses_no_takedown(
+    up: Up, tmp_path: Path, folder: Path, samples: Samples, path: Path, listing: Listing, take_down: TakeDown
+) -> None:
+    blocked, gone, *_ = samples
+    output_of("index", folder, "--manifest", path, "--block", listing([blocked]), "--view", "v")
+    write_corpus(tmp_path / "other", 7, 300)
+    output_of("index", tmp_path / "other", "--manifest", tmp_path / "v2/job")
+    (link := tmp_path / "latest").symlink_to(path)
+    job = up(1, "--manifest", link, "--view", "v", "--readers", 2, corpus=folder)
+    job.epoch(0)
+    job.kill("m0")
+    link.unlink()
+    link.symlink_to(tmp_path / "v2/job")
+    take_down(path, [gone])
+    job.restart("m0")
+    wait_until(lambda: "not this job's manifest" in job.log.read_text(), "the master says so")
+    with pytest.raises(reshuffle.Timeout):
+        job.connect("w0").epoch(1, 1)
+    link.unlink()
+    link.symlink_to(path)
+    assert keys_of(job, 1) == set(samples) - {blocked, gone}
+
+
 @pytest.mark.parametrize("missing", ["job.takedown-1", "job"])
 def test_a_running_job_waits_for_a_file_that_is_missing(
     up: Up,

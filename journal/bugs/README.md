@@ -194,6 +194,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition took takedowns and views for samples](changes/an-addition-took-takedowns-for-samples.md)
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
 - [On WebDAV one takedown overwrote another, or left half a file](changes/webdav-overwrote-a-takedown.md)
+- [A link that moved on took a running job along](changes/a-link-took-a-job-along.md)
+- [The former manifest at a URL did not serve all jobs](changes/a-former-manifest-at-a-url-was-of-no-use.md)
+- [The advice to make a view made another manifest](changes/the-advice-to-make-a-view-made-another-manifest.md)
 - [A cache hid a takedown](changes/a-cache-hid-a-takedown.md)
 - [A manifest that was set aside lost its takedowns in a bucket](changes/a-set-aside-manifest-in-a-bucket.md)
 - [A file that was seen, and could not be read, counted as missing](changes/a-file-that-could-not-be-read-counted-as-missing.md)

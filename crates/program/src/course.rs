@@ -7,7 +7,7 @@ use std::path;
 
 use reshuffle_corpus::{CorpusError, Manifest};
 
-use crate::pinning::ManifestPlace;
+use crate::{pinning::ManifestPlace, side_files::VIEW};
 
 pub struct Course {
     given: Vec<ManifestPlace>,
@@ -16,12 +16,20 @@ pub struct Course {
     /// Those through which they did before.
     earlier: Vec<ManifestPlace>,
     /// That of the job's manifest, or else of the first that was seen.
-    pub digest: Option<[u8; 32]>,
+    digest: Option<[u8; 32]>,
+    /// The extension and digest of the job's view, which may outlast the manifest that it was made of.
+    view: Option<(String, [u8; 32])>,
 }
 
 impl Course {
     pub fn of(given: Vec<ManifestPlace>) -> Self {
-        Self { given, last: Vec::new(), earlier: Vec::new(), digest: None }
+        Self { given, last: Vec::new(), earlier: Vec::new(), digest: None, view: None }
+    }
+
+    /// From now on it fails if links lead to a place that has never had this manifest or view.
+    pub fn insist_on(&mut self, own: &Manifest) {
+        self.digest = Some(own.whole().digest());
+        self.view = own.view_name().map(|name| (format!("{VIEW}{name}"), own.digest()));
     }
 
     /// The names that count now, with the manifest's own last. With them come those at which a manifest must be.
@@ -57,6 +65,10 @@ impl Course {
         let Some(ours) = self.digest else { return Ok(true) };
         let Some(found) = digest_at(home) else { return Ok(self.last.is_empty()) };
         Ok(found == ours
+            || self
+                .view
+                .as_ref()
+                .is_some_and(|(name, digest)| digest_at(&home.beside(name)) == Some(*digest))
             || self.last.last().and_then(digest_at) == Some(found)
             || home.set_aside_as(ours)?.exists()?)
     }

@@ -93,6 +93,13 @@ impl KeptChanges {
         Self { places: Series::beside(vec![manifest.clone()], Patience::Waits) }
     }
 
+    /// As [`Takedowns::of_the_job_on`](crate::takedowns::Takedowns::of_the_job_on).
+    #[must_use]
+    pub fn of_the_job_on(mut self, own: &str, digest: [u8; 32]) -> Self {
+        self.places.insist_on(own, digest);
+        self
+    }
+
     pub fn read(manifest: &ManifestPlace, job: Option<&JobName>) -> Result<ChangedJobs, CorpusError> {
         let (mut kept, name) = (Self::beside(manifest), filed_as(job));
         kept.catch_up()?;

@@ -80,10 +80,10 @@ impl Takedowns {
         Self { home: manifest.clone(), manifest, places, is_of_a_copy }
     }
 
-    /// For a job on the whole manifest with this digest. Links that have moved on to another are then noticed at once.
+    /// For the job whose manifest or view has this digest, and may be at `own`. Links that have moved on are then noticed.
     #[must_use]
-    pub fn of_the_job_on(mut self, digest: Option<[u8; 32]>) -> Self {
-        digest.inspect(|&it| self.places.insist_on(it));
+    pub fn of_the_job_on(mut self, own: &str, digest: [u8; 32]) -> Self {
+        self.places.insist_on(own, digest);
         self
     }
 

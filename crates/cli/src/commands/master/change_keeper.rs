@@ -48,7 +48,9 @@ impl ChangeKeeper {
                         continue;
                     }
                 };
-                let kept = files.entry(errand.place.clone()).or_insert_with(|| KeptChanges::beside(&place));
+                let kept = files.entry(errand.place.clone()).or_insert_with(|| {
+                    KeptChanges::beside(&place).of_the_job_on(&paths.manifest, errand.spec.corpus)
+                });
                 let outcome = match errand.writes && may_write {
                     true => rule_out_a_mount_point(&errand, &place, kept, &paths)
                         .and_then(|()| kept.keep(name, &errand.spec)),

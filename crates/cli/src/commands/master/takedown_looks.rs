@@ -90,11 +90,10 @@ impl Shared {
     fn read(&self, place: &ManifestPlace, look: &mut Look) -> Outcome {
         let of = (place.to_string(), look.corpus, look.additions.clone());
         let idle = locked(&self.idle).take().filter(|it| it.of == of);
-        let mut reading = idle.unwrap_or_else(|| {
-            // A view may outlast every trace of the manifest that it was made of.
-            let own = Manifest::open(self.own_manifest.as_ref()).ok().filter(|it| !it.is_view());
-            let digest = own.map(|it| it.digest()).filter(|it| *it == look.corpus);
-            Reading { of, takedowns: Takedowns::beside(place).of_the_job_on(digest), drops: None }
+        let mut reading = idle.unwrap_or_else(|| Reading {
+            of,
+            takedowns: Takedowns::beside(place).of_the_job_on(&self.own_manifest, look.corpus),
+            drops: None,
         });
         let Reading { takedowns, drops: known, .. } = &mut reading;
         look.original = Some(takedowns.manifest().to_string());
