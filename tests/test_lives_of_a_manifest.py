@@ -90,5 +90,4 @@ def test_no_advice_for_a_view_leads_to_a_new_manifest_where_one_has_gone(user):
     place = user.places.all[0]
     user.index(place.name, "view", first_row(user))
     user.places.move(place)
-    with bug_shows(Breach, saying="advice would index"):
-        user.launch(Line("job", place.name, "view"), user.new_disks())
+    user.launch(Line("job", place.name, "view"), user.new_disks())
