@@ -173,12 +173,14 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
 - [A bare mount point is a folder with no data](a-bare-mount-point-has-no-data.md)
 - [One flag waives every doubt, so that new checks can refuse](doubts-that-one-flag-waives.md)
+- [Denials in the checks of a corpus](denials-in-checks.md)
 - [When a file's times stand for its bytes](times-that-prove-nothing.md)
 - [Leaving out malformed JSONL lines](bad-rows.md)
 - [Reading without a job](reading-without-a-job.md)
 - [Vetting is a crate of its own, and modules import in one direction](vetting-is-a-crate-of-its-own.md)
 - [Views](views.md)
 - [Takedowns](takedowns.md)
+- [One test for the same sample](one-test-for-the-same-sample.md)
 
 ## Stores
 
@@ -214,6 +216,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A resumed loop names its epoch](a-resumed-loop-names-its-epoch.md)
 - [Bad samples](bad-samples.md)
 - [Mixes in a state](mixes-in-a-state.md)
+- [An added source keeps its slot](a-source-keeps-its-slot.md)
 - [Frameworks commit at their step](frameworks-commit-at-their-step.md)
 
 ## Security

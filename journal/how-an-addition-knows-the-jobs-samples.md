@@ -8,7 +8,7 @@ At the end it still left out equal labels, and took a renamed loose file, rows t
 - its place, also through a link;
 - a copy of a whole source: every file with the same path and hash, dropped ones too. That is what makes a copy the same corpus at a launch. A whole folder counts too, if the added place ends in that folder's path. An addition counts only with the earlier sources of its place. Dropped files may be absent only where an earlier addition has found that source.
 
-Any other file that shares one sample's bytes with the job refuses the addition, until the user has said what it is. There are two exceptions, below.
+Any other file that shares one sample's bytes with the job refuses the addition, until the user has said what it is.
 
 | the file has | `--as-copy` | `--as-new` |
 |---|---|---|
@@ -19,12 +19,12 @@ Any other file that shares one sample's bytes with the job refuses the addition,
 
 Bytes count as dropped only if the job trains on them under no other key, so one dropped label does not taint its class. No later addition inherits either flag. They are kept with the addition, so that its manifest can be made again.
 
-**Two kinds pass with a warning.** The first version had no exception. But nearly every shard of text has a row that is equal by chance, and labels repeat, so it refused most right additions, and would have taught users `--as-new '*'`. If they have no dropped bytes, these are taken:
+**Two kinds passed with a warning, up to 0.5.0.** The first version had no exception. But nearly every shard of text has a row that is equal by chance, and labels repeat, so it refused most right additions, and would have taught users `--as-new '*'`. If they have no dropped bytes, these are taken:
 
 - a file with a new sample, unless it has all samples of one of the job's shards, or the name of one with which it shares any;
 - a file of one sample whose bytes the job has under two keys or more, unless just one of those has its name, as in a copied folder of labels.
 
-Both are guesses, but can neither lose a sample nor bring dropped bytes back. They do let a few old rows among new ones come twice, and a renamed copy of a label. `test_a_copy_that_looks_like_chance_does_not_come_twice` is expected to fail for that. The version without them closed it, at the price above.
+Both are guesses, but can neither lose a sample nor bring dropped bytes back. They do let a few old rows among new ones come twice, and a renamed copy of a label. So they were deleted again, at the price above: most additions of text now need `--as-new`. The refusal names the file with the largest share of equal samples first, so that chance does not hide a copy (`test_a_copy_that_looks_like_chance_does_not_come_twice`).
 
 A tester of those exceptions showed that they let in held-out rows, and a grown shard of one row. Both now ask (`test_a_new_row_does_not_excuse_what_is_no_chance`).
 

@@ -13,7 +13,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_download_that_stopped_within_its_last_record_is_refused` | A sound shard has the same bytes. [Only a count beside it](bugs/corpus/faults-that-only-a-neighbour-shows.md) shows the loss. |
 | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bugs/corpus/faults-that-only-a-neighbour-shows.md). |
 | `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bugs/corpus/faults-that-only-a-neighbour-shows.md). |
-| `test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` | [Only an old copy's manifest says which rows it holds](bugs/security/dropped-rows-stayed-in-other-copies.md). |
 | `test_a_dropped_sample_is_overwritten_in_place_in_an_earlier_releases_copy` | btrfs [turns copy on write off only for an empty file](bugs/security/staged-samples-stayed-on-btrfs.md#copies-of-earlier-releases). |
 | `test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks` | [Nothing says that the job has begun](bugs/upgrades/an-old-job-on-new-disks-looks-new.md). |
 | `test_a_listed_shard_that_the_job_began_without_stops_no_addition` | [The whole place is checked](bugs/changes/old-shards-stopped-an-addition.md#what-is-left). |

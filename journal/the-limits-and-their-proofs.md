@@ -24,12 +24,9 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | An addition changes epochs that could not be noted | [A job that never reached them](bugs/changes/an-addition-rewrote-released-epochs.md). Nothing was written, and no store may stop an epoch. | `test_an_addition_changes_no_epoch_that_other_machines_could_not_note` | `test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_addition` |
 | A mistyped `--manifest` URL under `run`, on machines that are all new | [A job's first launch](a-missing-manifest-is-never-a-first-start.md#not-done), which writes its manifest at a URL that has none. | `test_new_machines_miss_no_drop_under_a_launch_with_a_mistyped_url` | `test_a_master_with_a_mistyped_manifest_exits` |
 | An old copy as `--manifest`, while the original's share is not mounted | [A manifest that has moved](takedowns.md#a-launch-that-leaves-its-manifest) with its files. | `test_an_old_copy_does_not_stand_in_for_a_share_that_is_not_mounted` | `test_a_job_takes_another_manifest_only_with_its_takedowns` |
-| A few old rows among new ones are added again | [New rows that equal old ones by chance](how-an-addition-knows-the-jobs-samples.md). They are the same bytes. | `test_a_copy_that_looks_like_chance_does_not_come_twice` | `test_old_rows_that_were_shuffled_among_new_ones_are_asked_about` |
-| Configurations share a few rows | The same. The card's own reader repeats them too. | `test_configurations_that_share_a_few_rows_are_refused` | `test_configurations_that_share_rows_are_refused` |
 | A dropped sample weighs in a batch of unequal fields | [A collator that keeps all](resumes-that-cannot-be-told-apart.md#a-collator-that-drops-samples), and gives the same shapes. | `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | `test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops` |
 | A split model's transform draws on a prefetcher's thread | [A loop that draws meanwhile](bugs/trainers/a-replicas-generators-drifted-apart.md). A process has one generator, and a draw does not name its thread. | `test_a_replicas_ranks_draw_the_same_numbers_behind_a_prefetchers_thread` | `test_a_replicas_ranks_draw_the_same_numbers_beside_a_random_transform` |
 | With no etcd, an earlier launch goes on beside one on new machines | [The only launch](what-a-launch-cannot-tell.md#an-earlier-launch-on-other-machines-with-no-etcd). The two share no node and no record. | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | `test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor` |
-| A table's log may be neither listed nor read | A plain corpus under narrow keys, which gets the same denials. | `test_a_partition_is_refused_though_its_tables_log_may_be_neither_listed_nor_read` | `test_a_partition_is_refused_though_its_tables_log_may_not_be_listed` |
 | Damage leaves a sound record of 0.1.0 | [That record, undamaged](bugs/upgrades/damage-in-a-record-of-0-1-0.md). The format had no checksum. | `test_damage_that_leaves_a_sound_record_of_0_1_0_is_not_believed` | `test_a_flipped_bit_in_a_record_of_0_1_0_changes_no_slice` |
 
 ## The caller's

@@ -15,4 +15,4 @@
 
 **Not run** on Lustre, BeeGFS, s3fs or Mountpoint: their names in the table of mounts are unchecked.
 
-**What is left.** A FUSE program that reports fixed times with a fraction answers exactly as a sound one does.
+**FUSE.** A program that reports fixed times with a fraction answers exactly as a sound one does, and up to 0.5.0 was believed. Now only listed programs are, so a corpus on gcsfuse or sshfs is read at each start unless the variable is set. The listed ones were not run either; a unit test in `file_times.rs` has the rule.

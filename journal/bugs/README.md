@@ -116,6 +116,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The JAX guide miscounted its steps](trainers/the-jax-guide-miscounted-steps.md)
 - [The Trainer's schedule ran out](trainers/the-trainers-schedule-ran-out.md)
 - [Three leads in streams and layouts](trainers/three-leads-in-streams-and-layouts.md)
+- [A branch read an added source in another order](trainers/a-branch-read-an-added-source-in-another-order.md)
+- [A takedown of dropped samples voided checkpoints in a branch](trainers/a-takedown-of-dropped-samples-voided-checkpoints.md)
 - [Trainers with no process group guessed](trainers/trainers-with-no-group.md)
 
 ## Corpora and stores
@@ -165,6 +167,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Two overlapping runs of `index` lost the manifest that they replaced](corpus/overlapping-indexing-lost-a-manifest.md)
 - [The guide said that compression never changes slices](corpus/the-guide-on-gzipped-shards.md)
 - [The job's own files became samples](corpus/the-jobs-own-files-became-samples.md)
+- [A denial switched a check of the corpus off](corpus/a-denial-switched-a-check-off.md)
+- [A list whose lines ended in carriage returns gave only its first key](corpus/a-list-with-carriage-returns.md)
+- [A JSON array passed as one row and many bad ones](corpus/a-json-array-passed-as-one-row.md)
+- [A mixture's sources were never compared](corpus/sources-were-never-compared.md)
+- [Links and copies doubled samples, or leaked held-out ones](corpus/links-and-copies-doubled-samples.md)
+- [A saved dataset trained on its other splits](corpus/a-saved-dataset-trained-on-its-other-splits.md)
 - [`--train-on` made data of token files' indexes](corpus/train-on-made-data-of-token-indexes.md)
 
 ## Additions, drops and manifests
@@ -202,6 +210,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Confirmed changes of the corpus were forgotten](changes/confirmed-changes-were-forgotten.md)
 - [The drops of two sides made an impossible record](changes/united-drops-made-an-impossible-record.md)
 - [Three more ways in which `corpus add` mistook a copy](changes/three-more-ways-to-mistake-a-copy.md)
+- [Machines with other views or manifests formed one launch](changes/machines-with-other-views-formed-a-launch.md)
+- [A blank master ignored its `--view`](changes/a-blank-master-ignored-its-view.md)
+- [An addition rewrote the epochs of another order](changes/an-addition-rewrote-another-orders-epochs.md)
+- [A takedown missed a row whose type had changed](changes/a-takedown-missed-a-retyped-row.md)
+- [A takedown on a manifest of 0.3.0 did not follow its rows](changes/a-takedown-on-an-old-manifest-followed-nothing.md)
+- [An added snapshot brought excluded and held-out files](changes/an-added-snapshot-brought-excluded-files.md)
 - [Change files that could not be read counted as none](changes/unread-change-files-counted-as-none.md)
 
 ## Masters and the job record
@@ -500,6 +514,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Messages printed signatures, and left paths unquoted](security/signatures-and-paths-in-messages.md)
 - [Strangers held a sender's sharing port](security/strangers-held-the-sharing-port.md)
 - [The eraser deleted files of the user's](security/the-eraser-deleted-a-users-files.md)
+- [A spare kept dropped samples](security/a-spare-kept-dropped-samples.md)
+- [The batch script left the corpus in the home folder](security/the-batch-script-left-the-corpus-at-home.md)
 - [An unsealed record could use up a job's numbers](security/unsealed-record-used-up-numbers.md)
 
 ## Tests

@@ -10,6 +10,6 @@
 Unrelated files are called `README.md` or `index.json` too, so these count as lists only if they have a list's keys. The error names an `--exclude` that works.
 Beside a split that is named for training, any other now counts as held out, such as `B`.
 
-**Left.** A README above the corpus that may not be read is passed over, since it may be anybody's.
+Up to 0.5.0, a README above the corpus that might not be read was passed over. That is now [a doubt](../../denials-in-checks.md).
 
 **Tests.** `test_an_unusual_card_holds_its_files_out` and `test_a_list_that_cannot_be_parsed_is_refused_with_advice_that_works` in `tests/test_corpus_checks.py`.

@@ -13,10 +13,10 @@ The threshold is a hundredth for a file whose own rows all differ, and an eighth
 
 Our first try let the new field into the files' checksums, which manifests store. An existing test caught it.
 
-**Under the threshold nothing shows.** Two languages that were each rid of duplicates may still share a few rows of boilerplate, which their card means to give twice.
-Their files are byte for byte those of two configurations that overlap a little, and the card's own reader gives those rows twice as well. A notice names the configuration that is not the default.
+**The thresholds were deleted after 0.5.0,** since rows came twice under them. Any row that two configurations share now asks, also a line of boilerplate. All but the largest are compared in memory, so beyond 16 million rows it asks without looking.
+To ask about every card with several configurations would have been shorter still, but the guide allows those that share nothing.
 
 **Cost.** The refusal comes after indexing, and not before. Indexing that an earlier release left unfinished starts again.
 After a change to such a corpus, its unchanged files are read once more.
 
-**Tests.** `test_configurations_that_share_rows_are_refused` and `test_rows_that_are_alike_by_chance_pass_and_the_store_is_read_once` in `tests/test_corpus_checks.py`.
+**Tests.** `test_configurations_that_share_rows_are_refused` and `test_rows_that_repeat_within_a_configuration_pass_and_the_store_is_read_once` in `tests/test_corpus_checks.py`.

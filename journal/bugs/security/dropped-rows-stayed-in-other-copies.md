@@ -21,6 +21,8 @@ Now any machine of a launch that has staged anything erases, and looks for the m
 **Still open, for copies that earlier releases made.** Those are bare samples end to end, named by a hash. With no manifest nothing says which file they are of, or where a row begins.
 Nor can the dropped bytes be searched for, since the copy may hold only columns that the job has never read. To delete every such copy would take those of all other jobs, running ones too.
 
-**Tests.** In `tests/test_erasure.py`, from `test_an_unfinished_copy_goes_once_nobody_writes_it` on. `test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere` is expected to fail.
+**Tests.** In `tests/test_erasure.py`, from `test_an_unfinished_copy_goes_once_nobody_writes_it` on.
+
+**After 0.5.0,** a drop of rows deletes the idle copies that neither a list nor a manifest in the cache describes, of whatever corpus. They are staged again if a job needs them (`test_a_copy_of_0_3_0_with_other_columns_is_erased_though_its_manifest_lies_elsewhere`).
 
 **Cost.** Six or seven bytes a staged row, and an empty file a mirror. After a drop, one read of each cached manifest that has another copy of the file.

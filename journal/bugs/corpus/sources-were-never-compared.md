@@ -1,0 +1,11 @@
+# A mixture's sources were never compared
+
+**Found by** testers of public reports and of the clients, in 0.5.0.
+
+**How it showed.** With `--staging` in one source's folder, another's staged copies became samples. A source inside another came twice, held-out files too. Tokens of two widths made one job, whose trainer read garbage.
+
+**Cause.** Each source was checked only by itself.
+
+**Fix.** The staging folder is held to all sources. A file in two of them, or two widths, is a doubt.
+
+**Tests.** The first three in `tests/test_nested_sources.py`.

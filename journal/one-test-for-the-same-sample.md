@@ -1,0 +1,43 @@
+# One test for the same sample
+
+**The problem.** A [takedown](takedowns.md) knew a sample by one hash, and added sources had a search of their own that ignored keys. Testers broke both with no file edited.
+A new Parquet shard changes the types, and so the bytes, of old rows. And a manifest of 0.3.0 has only the hash of a compressed row, which depends on its key.
+
+**The rule** is in `crates/corpus/src/manifest/sameness.rs`, and holds for first manifests, views and added sources. It reads what it needs from the takedown's own manifest, so no file changes its format.
+
+| a sample has | then |
+|---|---|
+| either hash of one that was taken down | it is down |
+| the same row of an unchanged file, which was read with other types, columns or partitions | it is down |
+| the same key, or the same row of a file with that name and size whose times are new | the job stops, and names the manifest on which to repeat the takedown |
+| one of the last two, but bytes that the takedown's manifest has too | it is that other sample |
+
+**"Unchanged" without a hash of the file.** Manifests have none, only sizes and times or ETags. Times alone were not enough: shards that are written in one tick of the clock share them, and so do hard links in two partitions.
+So one path must also end in the other, and the two readings must differ. Under one reading an unchanged file gives equal bytes, which the first row has settled.
+
+**An unclear added sample.**
+
+| option | why not |
+|---|---|
+| Drop it unasked | It may be another sample, and a drop cannot be undone |
+| Stop until `corpus drop` names it | A launch that is refused has no master to ask |
+| Stop until it is taken down from `MANIFEST.added-ID` | Chosen. That command used to exit with 0 and bind no job. It now writes beside the job's manifest |
+
+## Manifests of 0.3.0
+
+We had expected "either hash" to settle these. It does only under the same key: a rename changes both the stored hash and the file's times.
+
+| option | why not |
+|---|---|
+| Match rows by their two sizes | Rows of one length are common, and copies in other files have other numbers |
+| At each later `index`, read every row of those sizes | Up to a pass over all new files, each time, and a master could not do it for added sources |
+| Refuse until `index` has read the old files again | A pass over the corpus for one key, and no way on once a file is gone |
+| `takedown` reads just the listed rows | Chosen |
+
+It takes them from the user's staged copies, or else asks for `--corpus`. With the bytes it also finds copies in old shards without reading those: only the first four stored bytes depend on the key.
+A row that cannot be read any more keeps its stored hash, as in the takedowns that 0.5.0 made. A row with its number and sizes, in a file of the same size, then stops the job.
+
+**Left.** With only a stored hash, a copy in a file of another size is missed. So is a renamed row whose file has also changed its size, in a job on the old manifest.
+
+**Cost,** not timed. A search makes one pass for each manifest that has takedowns, where it made one in all, and for rows it opens each of those manifests. The notes `found-*` spare launches that, but those of 0.5.0 no longer count, so run `index` once. Added sources have no notes.
+Stored jobs get the holes that they had missed.
