@@ -129,8 +129,12 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     let paths = &completed(&config.corpus, &recorded);
     let mut changed = ChangedJobs::default();
     if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
-        let read =
-            || indexing::outlasting_outages(|| false, || KeptChanges::read(&manifest, config.job.as_ref()));
+        // If the manifest is not there, the job waits for it later, where `status` can say so.
+        let attempt = || match KeptChanges::read(&manifest, config.job.as_ref()) {
+            Err(_) if manifest.is_shown_absent() => Ok(ChangedJobs::default()),
+            outcome => outcome,
+        };
+        let read = || indexing::outlasting_outages(|| false, attempt);
         changed = network.reject_callers_during(read)??;
         corpus.iter_mut().for_each(|corpus| corpus.allow_for(&args.job, &changed.all()));
     }

@@ -1,0 +1,202 @@
+"""A file beside a manifest is found, or shown to be absent, or else the job waits. It is written whole and only once."""
+
+# ruff: noqa: F811
+
+import shutil
+from http.server import BaseHTTPRequestHandler
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import pytest
+
+import reshuffle
+from cluster import output_of, wait_until, write_corpus
+from recipes import command, refusal
+from test_indexing_in_place import Listing, Samples, TakeDown, Up
+from test_takedown import listing, manifest, path, samples, store, take_down, url, visible  # noqa: F401
+from test_takedown_jobs import keys_of
+
+
+def test_a_running_job_notices_a_takedown_under_a_number_that_it_has_read(
+    up: Up, tmp_path: Path, folder: Path, samples: Samples, path: Path, manifest: str, take_down: TakeDown
+) -> None:
+    first, last, other, *rest = samples
+    twin = shutil.copy(path, tmp_path / "twin")
+    for place, key in [(manifest, first), (manifest, last), (twin, other)]:
+        take_down(place, [key])
+    job = up(1, "--manifest", manifest, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    (tmp_path / "twin.takedown-1").replace(f"{path}.takedown-1")
+    assert keys_of(job, 1) == set(rest)
+
+
+def test_a_running_job_follows_its_link(
+    up: Up, tmp_path: Path, folder: Path, samples: Samples, path: Path, take_down: TakeDown
+) -> None:
+    gone, *rest = samples
+    (link := tmp_path / "link").symlink_to(path)
+    job = up(1, "--manifest", link, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    (tmp_path / "next").symlink_to(copy := shutil.copy(path, tmp_path / "copy"))
+    (tmp_path / "next").replace(link)
+    take_down(copy, [gone])
+    assert keys_of(job, 1) == set(rest)
+
+
+@pytest.mark.parametrize("missing", ["job.takedown-1", "job"])
+def test_a_running_job_waits_for_a_file_that_is_missing(
+    up: Up,
+    tmp_path: Path,
+    folder: Path,
+    samples: Samples,
+    store: Any,
+    url: str,
+    take_down: TakeDown,
+    missing: str,
+) -> None:
+    gone, *rest = samples
+    job = up(1, "--manifest", url, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    store.interfere = lambda it: it.path == f"/{missing}" and (404, b"")
+    take_down(store.root / "job", [gone])
+    said = "takedown-1 is missing" if missing != "job" else "there is no manifest"
+    wait_until(lambda: said in str(job.status()), "status says so")
+    store.interfere = lambda _request: None
+    wait_until(lambda: "unread_takedowns" not in job.status(), "the file is back")
+    assert keys_of(job, 1) == set(rest)
+
+
+def test_a_file_that_is_seen_and_may_not_be_read_is_not_absent(
+    folder: Path, samples: Samples, store: Any, url: str, take_down: TakeDown, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def as_s3_does(request: BaseHTTPRequestHandler) -> object:
+        is_encrypted = request.command == "GET" and "take" in request.path
+        return (is_encrypted or not (store.root / request.path[1:]).exists()) and (403, b"")
+
+    output_of("index", folder, "--manifest", url)
+    take_down(url, list(samples)[:1])
+    store.interfere = as_s3_does
+    monkeypatch.setenv("RESHUFFLE_NO_TAKEDOWNS", "1")
+    with pytest.raises(reshuffle.Error, match=r"takedown-1.*keys may not read"):
+        reshuffle.open(folder, url)
+
+
+@pytest.mark.parametrize("heeds", ["no-cache", "a query", "nothing"])
+def test_a_cache_hides_no_takedown(
+    folder: Path, samples: Samples, store: Any, url: str, take_down: TakeDown, heeds: str
+) -> None:
+    def as_a_cache_does(request: BaseHTTPRequestHandler) -> object:
+        asks_anew = {
+            "no-cache": request.headers["Cache-Control"] == "no-cache",
+            "a query": "?" in request.path,
+        }
+        return "take" in request.path and not asks_anew.get(heeds) and (404, b"", {"Age": 5})
+
+    gone, *rest = samples
+    take_down(url, [gone])
+    store.interfere = as_a_cache_does
+    if heeds != "nothing":
+        assert visible(folder, url) == set(rest)
+        return
+    with pytest.raises(reshuffle.Error, match="store's own URL"):
+        reshuffle.open(folder, url)
+
+
+@pytest.mark.parametrize("answer", [None, 501])
+def test_no_drop_is_confirmed_on_a_store_that_could_lose_it(
+    up: Up, folder: Path, samples: Samples, store: Any, url: str, listing: Listing, answer: int | None
+) -> None:
+    def take_no_condition(request: BaseHTTPRequestHandler) -> object:
+        is_conditional = "If-None-Match" in request.headers
+        del request.headers["If-None-Match"]
+        return is_conditional and answer and (answer, b"")
+
+    store.interfere = take_no_condition
+    job = up(1, "--manifest", url, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    done = command("corpus", job.run, "drop", "--keys", listing(list(samples)[:1]))
+    assert (done.returncode, "only if it is new" in done.stderr) == (1, True)
+    assert not [*store.root.glob("job.change-*")]
+
+
+@pytest.mark.parametrize("trouble", ["another overtakes it", "it breaks off", "the answer is lost"])
+def test_an_upload_to_webdav_harms_no_takedown(
+    folder: Path,
+    samples: Samples,
+    store: Any,
+    url: str,
+    take_down: TakeDown,
+    monkeypatch: pytest.MonkeyPatch,
+    trouble: str,
+) -> None:
+    """Such a server checks a PUT's condition before it reads the body, and may keep a part of that."""
+
+    def move(request: Any) -> None:
+        draft, target = (
+            store.root / urlsplit(it).path[1:] for it in (request.path, request.headers["Destination"])
+        )
+        status = (
+            404
+            if not draft.exists()
+            else 412
+            if target.exists() and request.headers["Overwrite"] == "F"
+            else 201
+        )
+        if status == 201:
+            draft.replace(target)
+            if trouble == "the answer is lost" and "takedown" in target.name and next(once, False):
+                status = 503
+        request._reply(status, b"")
+
+    def put(request: Any) -> object:
+        is_troubled = (
+            request.command == "PUT" and "takedown-1" in request.path and trouble != "the answer is lost"
+        )
+        if not (is_troubled and next(once, False)):
+            return None
+        if trouble == "another overtakes it":
+            take_down(url, [second])
+        (store.root / request.path[1:]).write_bytes(
+            request.body[: 20 if trouble == "it breaks off" else None]
+        )
+        return 503 if trouble == "it breaks off" else 201, b""
+
+    once, (first, second, *rest) = iter([True]), samples
+    monkeypatch.setattr("web_store._Handler.do_MOVE", move, raising=False)
+    store.interfere = put
+    take_down(url, [first])
+    assert next(once, None) is None
+    assert visible(folder, url) == {*rest, *[second] * (trouble != "another overtakes it")}
+
+
+def test_a_weak_etag_that_turns_strong_is_no_change(
+    folder: Path, samples: Samples, store: Any, url: str
+) -> None:
+    store.tamper = lambda status, body, headers: (status, body, headers | {"ETag": headers["ETag"][2:]})
+    assert visible(folder, url) == set(samples)
+
+
+def test_nobody_is_told_to_remove_a_takedown(
+    folder: Path, samples: Samples, path: Path, listing: Listing
+) -> None:
+    (file := Path(f"{path}.takedown-1")).symlink_to(file)
+    assert refusal("takedown", "--manifest", path, "--keys", listing(list(samples)[:1])).endswith(
+        "; make it readable\n"
+    )
+
+
+def test_an_addition_takes_no_file_that_is_kept_beside_the_manifest(
+    up: Up, folder: Path, listing: Listing, take_down: TakeDown
+) -> None:
+    gone, blocked, *_ = write_corpus(folder / "train", 20)
+    pinned = ["--manifest", folder / "job"]
+    output_of("index", folder / "train", *pinned)
+    take_down(folder / "job", [gone])
+    (folder / "train/class0/late").write_text("late")
+    output_of("index", folder / "train", *pinned, "--block", listing([blocked]), "--view", "v")
+    job = up(1, *pinned, "--readers", 2, corpus=folder / "train")
+    before = keys_of(job, 0)
+    (folder / "new").write_text("new")
+    job.command("corpus", "add", f"more={folder}")
+    assert keys_of(job, 1) == before | {"more/new"}
