@@ -859,9 +859,10 @@ def test_an_addition_changes_no_epoch_that_other_machines_could_not_note(
             released = keys_in(job, 5)
         with up_in(tmp_path, "new", *pinned) as job:
             job.epoch(1)
-            run_reshuffle("corpus", job.run, "add", NEWS)
-            with bug_shows():
-                assert keys_in(job, 5) == released
+            assert "--highest-epoch" in refusal("corpus", job.run, "add", NEWS)
+            job.command("corpus", "add", NEWS, "--highest-epoch", 5)
+            assert keys_in(job, 5) == released
+            assert len(keys_in(job, 6)) == len(released) + 8
 
 
 def test_a_manifest_that_narrow_keys_have_written_shows_which_keys_would_miss_its_changes(

@@ -113,6 +113,23 @@ def test_the_batch_script_deletes_what_it_has_staged(tmp_path):
     assert (staged.startswith(str(tmp_path)), os.path.exists(staged)) == (True, False)
 
 
+@pytest.mark.parametrize(("section", "is_heeded"), [("", True), ("[run]", True), ("[worker]", False)])
+def test_the_batch_script_overrides_no_settings_file(tmp_path, section, is_heeded):
+    stand_ins = {"srun": 'shift 2; exec "$@"', "reshuffle": '[ $1 = credentials ] || { echo "$@"; env; }'}
+    for name, script in stand_ins.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    flags = ["job", "dir", "credentials", "staging"]
+    (tmp_path / "job.toml").write_text("\n".join([section, *(f'{it} = "mine"' for it in flags)]))
+    environment = dict.fromkeys(["LOCAL_DISK", "SLURM_SUBMIT_DIR"], str(tmp_path)) | {
+        "SLURM_JOB_ID": "7",
+        "RESHUFFLE_CONFIG": str(tmp_path / "job.toml"),
+        "PATH": f"{tmp_path}:{os.environ['PATH']}",
+    }
+    said = subprocess.check_output(["bash", DEPLOY / "train.sbatch"], env=environment, text=True)
+    assert [f"RESHUFFLE_{it.upper()}=" in said or f"--{it}" in said for it in flags] == [not is_heeded] * 4
+
+
 def test_the_batch_script_takes_another_folder_if_its_name_is_taken(tmp_path):
     stand_ins = {"srun": 'shift 2; exec "$@"', "reshuffle": 'stat -c "%F %a %n" "$RESHUFFLE_DIR"'}
     for name, script in stand_ins.items():

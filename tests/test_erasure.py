@@ -327,3 +327,21 @@ def test_a_spare_keeps_no_sample_of_an_earlier_launch(site, tmp_path, folder):
     train([start("a"), start("c")], 0, corpus)
     start("b").await_line("is a spare")
     wait_until(lambda: not any(holders(tmp_path / it, texts) for it in ("b", "b-home")), "they are gone")
+
+
+def test_a_taken_down_row_is_erased_though_its_shard_is_newer_than_the_job(tmp_path, folder):
+    texts = [json.dumps({"text": random.Random(it).randbytes(24).hex()}).encode() for it in range(4)]
+    manifest = ["--manifest", tmp_path / "manifest"]
+    (folder / "old.jsonl").write_bytes(b"\n".join(texts[:2]))
+    command("index", folder, *manifest)
+    with Cluster(folder, tmp_path / "run", 1, "--readers", 1, *manifest) as job:
+        read(job, 0)
+        (folder / "new.jsonl").write_bytes(b"\n".join(texts[2:]))
+        command("index", folder, *manifest)
+        (tmp_path / "keys").write_text("new.jsonl#1")
+        assert holders(tmp_path / "cache", texts[3:])
+        command("takedown", *manifest, "--keys", tmp_path / "keys")
+        job.kill("s0")  # it looks at its start, and then only twice a minute
+        job.restart("s0")
+        wait_until(lambda: not holders(tmp_path / "cache", texts[3:]), "it is erased")
+        assert holders(tmp_path / "cache", texts[2:3])

@@ -11,7 +11,9 @@ from pathlib import Path
 import pytest
 
 from cluster import Nodes, Site, assert_whole, output_of, wait_until
-from test_confirmed_changes import NEWS, keys_in, pinned, up_in  # noqa: F401
+from launches import assert_refused_by_all
+from recipes import refusal
+from test_confirmed_changes import GONE, GONE_TOO, NEWS, drop, keys_in, pinned, up_in  # noqa: F401
 from test_views import make_view, some_of  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("folder", "corpus")
@@ -88,3 +90,64 @@ def test_an_addition_changes_no_epoch_of_another_order(
     with up_in(tmp_path, "new" if machines == "new ones" else "first", *flags, *second) as job:
         keys_in(job, 0)
         assert json.loads(job.command("corpus", "add", NEWS, "--on-disks-only")) == {"from_epoch": 4}
+
+
+def test_a_job_that_resumes_beyond_its_note_says_once_how_far_it_had_come(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "run", *pinned) as job:
+        keys_in(job, 3)
+        assert "--highest-epoch" in refusal("corpus", job.run, "add", NEWS)
+        assert json.loads(job.command("corpus", "add", NEWS, "--highest-epoch", 5)) == {"from_epoch": 6}
+        assert json.loads(job.command("corpus", "add", "more=synthetic:samples=4,size=9")) == {"from_epoch": 6}
+
+
+def line_of_up(tmp_path: Path, run: str, *flags: object) -> list[object]:
+    return ["up", "--corpus", tmp_path / "corpus", "--dir", tmp_path / run, "--workers", 1, *flags]
+
+
+def test_a_line_that_has_lost_its_readers_is_refused_on_new_machines(
+    tmp_path: Path, site: Site, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "first", *pinned, "--job", "j") as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    line = [*pinned[2:], "--job", "j"]
+    assert "under other settings" in refusal(*line_of_up(tmp_path, "new", *line))
+    assert_refused_by_all(site.launch("a", *line, command=["true"]), "under other settings")
+    with closing(Nodes(tmp_path)) as nodes:
+        master = ["--dir", "m0", "--listen", nodes.address, "--workers", 1, "--corpus", tmp_path / "corpus"]
+        nodes.start("master", "m0", *master, *line)
+        nodes.start("worker", "w0", "--dir", "w0", "--master", nodes.address)
+        wait_until(lambda: nodes.command("init") and nodes.processes["m0"].poll(), "the master refuses")
+        nodes.await_log("m0", "under other settings")
+    for host, flags in [("b", ["--new-job"]), ("c", [])]:
+        assert site.launch(host, *line, *flags, command=["true"])[0].exit_code() == 0
+
+
+def test_a_trial_under_another_scheme_misses_no_drop_of_its_namesake(tmp_path: Path, pinned: list[object]) -> None:
+    line = [*pinned, "--job", "j"]
+    with up_in(tmp_path, "trial", *line) as trial:
+        keys_in(trial, 0)
+        with up_in(tmp_path, "real", *line, "--transport", "peers") as job:
+            assert drop(tmp_path, job.run, GONE).returncode == 0
+        assert drop(tmp_path, trial.run, GONE_TOO).returncode != 0
+    assert "under --scheme uncoded" in refusal(*line_of_up(tmp_path, "trial", *line))
+    with up_in(tmp_path, "new", *line) as job:
+        assert GONE not in keys_in(job, 1)
+
+
+def test_an_unnamed_jobs_line_is_refused_once_its_corpus_is_indexed_anew(
+    tmp_path: Path, site: Site, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "first", *pinned) as job:
+        assert drop(tmp_path, job.run, GONE).returncode == 0
+    (tmp_path / "corpus/class0/new.bin").write_bytes(b"new")
+    output_of("index", tmp_path / "corpus", *pinned[2:])
+    (former,) = (tmp_path / "kept").glob("job." + "[0-9a-f]" * 16)
+    assert f"--manifest {former}." in refusal(*line_of_up(tmp_path, "new", *pinned))
+    with up_in(tmp_path, "again", *pinned[:3], former) as job:
+        assert GONE not in keys_in(job, 0)
+    for host, flags in [("a", ["--new-job"]), ("b", [])]:
+        [machine] = site.launch(host, *pinned, *flags, command=["true"])
+        assert machine.exit_code() == 0
+        machine.await_line("has dropped samples that this job may train on")

@@ -130,19 +130,23 @@ impl Launch {
             let manifest = place.open_as(corpus.view.as_ref())?;
             self.args.job.check_view(&manifest)?;
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
-            let kept = if has_readers { read()? } else { Default::default() };
-            takedowns = Takedowns::admit(place, &manifest, has_readers)?;
-            if roles.has(NodeKind::Master) {
-                OwnDrops { job: &self.args.job, recorded: &stored.changed, takedowns: &takedowns }
-                    .warn_of_others(&kept, place, &manifest);
-            }
-            kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
             let resumed = Vec::from_iter(earlier_jobs.iter().filter(|it| self.resumes(it, &manifest)));
             let is_resumed = !resumed.is_empty();
+            let is_concerned = KeptChanges::concern(self.args.job_name.name(), has_readers, is_resumed);
+            let kept = if is_concerned { read()? } else { Default::default() };
+            takedowns = Takedowns::admit(place, &manifest, has_readers)?;
+            kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
+            for earlier in resumed.iter().filter(|_| !self.args.new_job) {
+                kept.admit(&self.args.job.resuming(Some(earlier.job.scheme)).spec(&manifest))?;
+            }
             kept_scheme = match kept.scheme(&manifest, &self.args.job) {
                 Err(_) if is_resumed || self.args.new_job => None,
                 scheme => scheme?,
             };
+            if roles.has(NodeKind::Master) {
+                OwnDrops { job: &self.args.job, recorded: &stored.changed, takedowns: &takedowns }
+                    .warn_of_others(&kept, place, &manifest);
+            }
             let is_kept =
                 |it: &&JobSpec| Some(it.scheme) == kept_scheme && self.args.job.gives(Job::of(it), &manifest);
             kept_job = kept.own.iter().filter(is_kept).find(|it| it.has_changed_corpus()).cloned();

@@ -7,11 +7,12 @@ use std::{
     cell::Cell,
     fs, io, iter,
     path::{Path, PathBuf},
+    slice,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Patience};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, set_aside_extension};
 use reshuffle_master::identity::{self, Job};
 use reshuffle_plan::{JobSpec, SchemeKind, grid::Slot};
 use reshuffle_wire::{
@@ -24,6 +25,7 @@ use crate::{
     flags::JobFlags,
     indexing::outlasting_outages,
     pinning::ManifestPlace,
+    takedowns::are_said_to_be_none,
 };
 
 /// Time for keys that are being rotated. A launch that waits holds its machines.
@@ -52,8 +54,10 @@ pub struct ChangedJobs {
     pub own: Vec<JobSpec>,
     /// Unnamed ones that this name has not adopted yet. A named launch adopts one only if a machine has its record.
     pub unadopted: Vec<JobSpec>,
-    /// The files that have drops under another name, or under none.
-    pub(crate) drops_of_others: Vec<(Option<JobName>, JobSpec)>,
+    /// For a launch with no name: those of its own jobs with drops whose manifests indexing has replaced.
+    set_aside: Vec<(JobSpec, ManifestPlace)>,
+    /// The files that have drops, under any name.
+    pub(crate) with_drops: Vec<(Option<JobName>, JobSpec)>,
 }
 
 impl ChangedJobs {
@@ -74,7 +78,25 @@ impl ChangedJobs {
                 reshuffle_master::difference(&JobKey::of(other), &new).unwrap_or_default()
             );
         }
+        let was_this_line = |(old, _): &&(JobSpec, _)| {
+            let [old, new] = [old, &new].map(JobKey::of);
+            (old.seed, old.spare, old.grid) == (new.seed, new.spare, new.grid)
+        };
+        if let Some((_, former)) =
+            self.set_aside.iter().rfind(was_this_line).filter(|_| meant.is_none() && !manifest.is_view())
+        {
+            bail!(
+                "the unnamed job with these settings has dropped samples, and its corpus has been indexed anew since; to \
+                 go on with it, give --manifest {former}. To begin without its drops, give a --job, or under `run` --new-job"
+            );
+        }
         Ok(meant.map(|it| it.scheme))
+    }
+
+    /// Fails if this stored job has the name and settings of one that has changed its corpus under another scheme, as a
+    /// trial under `up` may. It would train on that job's dropped samples.
+    pub fn admit(&self, stored: &JobSpec) -> Result<()> {
+        rule_out_another_scheme(self.name.as_ref(), &self.own, stored)
     }
 
     /// The settings of a job that is founded with these flags, under [`Self::scheme`].
@@ -97,15 +119,25 @@ impl KeptChanges {
         let (mut kept, name) = (Self::beside(manifest), filed_as(job));
         kept.catch_up()?;
         let is_unadopted = |spec: &JobSpec| kept.entries_of(name, spec).next().is_none();
-        let unadopted = kept.jobs(None).flatten().filter(is_unadopted).collect();
-        let with_drops = kept
-            .entries()
-            .map(|it| it.1)
-            .filter(|it| !it.settings.removals().is_empty() && (name.is_none() || it.job.as_ref() != name));
-        let drops_of_others =
+        let unadopted =
+            kept.jobs(None).flatten().filter(|it| it.has_changed_corpus() && is_unadopted(it)).collect();
+        let with_drops = kept.entries().map(|it| it.1).filter(|it| !it.settings.removals().is_empty());
+        let with_drops =
             with_drops.map(|it| (filed_as(it.job.as_ref()).cloned(), it.settings.clone())).collect();
-        let own = kept.jobs(name).collect::<Result<_, _>>()?;
-        Ok(ChangedJobs { name: name.cloned(), own, unadopted, drops_of_others })
+        let own: Vec<JobSpec> = kept.jobs(name).collect::<Result<_, _>>()?;
+        let mut set_aside = Vec::new();
+        for spec in own.iter().filter(|it| name.is_none() && !it.removals().is_empty()) {
+            let (home, extension) = (manifest.home()?, set_aside_extension(spec.corpus));
+            if home.look(slice::from_ref(&extension), Patience::Waits)?[0].is_some() {
+                set_aside.push((spec.clone(), home.beside(&extension)));
+            }
+        }
+        Ok(ChangedJobs { name: name.cloned(), own, unadopted, set_aside, with_drops })
+    }
+
+    /// Whether a line must read the files. One without readers may have lost that flag, unless it resumes such a job.
+    pub fn concern(job: Option<&JobName>, has_readers: bool, is_resumed: bool) -> bool {
+        has_readers || filed_as(job).is_some() && !is_resumed && !are_said_to_be_none()
     }
 
     /// As [`Self::read`], for a launch. It outlasts an outage, but not a denial that stays.
@@ -125,13 +157,14 @@ impl KeptChanges {
         outlasting_outages(|| false, attempt)?
     }
 
-    /// Notes that this job has taken its name over from one with other settings, or is no unnamed one, if the files know of such.
+    /// Notes that this job has taken its name or its line over from another job, or is no unnamed one, if the files know of such.
     pub fn begin_anew(manifest: &ManifestPlace, job: Option<&JobName>, spec: &JobSpec) -> Result<()> {
         let (mut kept, name) = (Self::beside(manifest), filed_as(job));
-        if name.is_some() && spec.grid.is_some() {
+        if Self::concern(name, spec.grid.is_some(), false) {
             kept.catch_up()?;
         }
         let is_needed = |kept: &Self| match kept.entries_named(name).last() {
+            Some(_) if name.is_none() => kept.entries_of(None, spec).next().is_none(),
             Some((_, last)) => !last.is_same_job(spec),
             None => kept.entries_named(None).any(|(_, it)| are_alike(it, spec)),
         };
@@ -197,6 +230,8 @@ impl KeptChanges {
                 !self.job(name, spec)?.is_some_and(|it| it.has_other_additions_than(spec)),
                 "another job of this name and these settings has added other samples there; {TO_PART_TWINS}"
             );
+            let jobs = self.jobs(name).collect::<Result<Vec<_>, _>>()?;
+            rule_out_another_scheme(name, &jobs, spec)?;
             let own = self.places[place]
                 .entries()
                 .filter(|(_, it)| filed_as(it.job.as_ref()) == name && it.settings.is_same_job(spec));
@@ -247,6 +282,19 @@ impl KeptChanges {
     fn job(&self, name: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>, CorpusError> {
         united(self.entries_of(name, spec))
     }
+}
+
+fn rule_out_another_scheme(name: Option<&JobName>, namesakes: &[JobSpec], spec: &JobSpec) -> Result<()> {
+    let is_known = namesakes.iter().any(|it| it.is_same_job(spec));
+    let twin = namesakes.last().filter(|it| !is_known && it.has_changed_corpus() && are_alike(it, spec));
+    let Some((name, twin)) = name.zip(twin) else { return Ok(()) };
+    bail!(
+        "the job {name} has added or dropped samples under --scheme {}, and the job that is stored here has that name \
+         and --scheme {}; to go on with the former, give a new --dir. To go on with this one, give it a copy of the \
+         manifest and its takedowns, with --moved-from",
+        twin.scheme,
+        spec.scheme
+    )
 }
 
 fn united<'a>(

@@ -35,7 +35,7 @@ impl OwnDrops<'_> {
             .filter(|it| self.job.gives(Job::of(it), manifest));
         let own = own.flat_map(JobSpec::removals).map(|it| &it.samples);
         let (own, mut by_job) = (SampleSet::union(own.chain(self.takedowns)), BTreeMap::<_, Vec<_>>::new());
-        for (name, spec) in &kept.drops_of_others {
+        for (name, spec) in &kept.with_drops {
             let drops = spec.removals().iter().map(|it| &it.samples);
             by_job.entry((name.as_ref().map(|it| it.as_str()), spec.corpus)).or_default().extend(drops);
         }
@@ -46,13 +46,14 @@ impl OwnDrops<'_> {
             );
             // To find another view in a store would download them all.
             let is_at_hand = [manifest, manifest.whole()].iter().any(|it| it.digest() == corpus);
-            if !is_at_hand && matches!(place, ManifestPlace::Url(_)) {
+            let may_look = is_at_hand || matches!(place, ManifestPlace::Path(_));
+            let theirs = may_look.then(|| in_our_ids(SampleSet::union(drops), corpus, place, manifest));
+            let Some(theirs) = theirs.flatten() else {
                 logging::warning(&format!(
-                    "{job} on another view of {place} has dropped samples that this job may train on; {remedy}"
+                    "{job} on another view or version of {place} has dropped samples that this job may train on; {remedy}"
                 ));
                 continue;
-            }
-            let theirs = in_our_ids(SampleSet::union(drops), corpus, place, manifest).unwrap_or_default();
+            };
             let lacked = theirs.retaining(|&id| id.0 < manifest.sizes().samples() && !own.has(id));
             if let Some(Ok(first)) = lacked.first().map(|&id| manifest.label(id)) {
                 logging::warning(&format!(

@@ -90,6 +90,30 @@ impl Reached {
         Ok(most)
     }
 
+    /// The note that machines which could not write here have run the job. It has 1 until somebody says how far they came.
+    fn gap(&self) -> Self {
+        self.named(format!("{}-gap", self.of_the_job))
+    }
+
+    /// For the first release of a record that is new. A job that begins beyond the note has run without raising it.
+    pub fn note_a_start_at(&self, epoch: Epoch) -> Result<()> {
+        if self.read()? < epoch { self.gap().raise_to(1) } else { Ok(()) }
+    }
+
+    pub fn has_a_gap(&self) -> Result<bool> {
+        Ok(self.gap().read_at(&self.manifest.home()?)? == Some(1))
+    }
+
+    /// The user has said that no epoch from this one on has been released.
+    pub fn close_the_gap_at(&self, epoch: Epoch) -> Result<()> {
+        self.raise_to(epoch)?;
+        if self.has_a_gap()? {
+            self.manifest.home()?.beside(&self.gap().extension).replace(b"0\n")
+        } else {
+            Ok(())
+        }
+    }
+
     fn read_at(&self, manifest: &ManifestPlace) -> Result<Option<Epoch>> {
         let read = || {
             let Some(bytes) = manifest.read_beside(&self.extension, Patience::Waits)? else {

@@ -237,6 +237,23 @@ impl Takedowns {
         ))
     }
 
+    /// Visits each other manifest than this one that has takedowns and is to be had, with their samples.
+    pub fn on_other_manifests(
+        &self,
+        whole: &Manifest,
+        mut visit: impl FnMut(&Manifest, &SampleSet) -> Result<(), CorpusError>,
+    ) -> Result<(), CorpusError> {
+        let all = self.all();
+        for digest in
+            HashSet::<_>::from_iter(all.iter().map(|it| it.made_on()).filter(|&it| it != whole.digest()))
+        {
+            if let Some(other) = open_by_digest(&self.home, digest)? {
+                visit(&other, &SampleSet::union(all.iter().filter_map(|it| it.samples_in(digest))))?;
+            }
+        }
+        Ok(())
+    }
+
     /// The samples of the `whole` manifest that have the bytes of one of these, and are not taken down.
     pub fn other_copies(&self, whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
         let copies = Takedown::copies_of(whole, samples)?;

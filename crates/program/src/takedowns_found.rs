@@ -56,12 +56,14 @@ fn search(
     Takedown::find_all(takedowns, whole, &|digest| open_by_digest(home, digest))
 }
 
-/// The manifest at `home`, one that it has replaced, or that of an added source. It fails only if a store does not answer.
+/// The manifest at `home`, one that it has replaced, or that of an added source. It fails if a store does not tell.
 pub fn open_by_digest(home: &ManifestPlace, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
-    for place in [place_of_former(home, digest), home.beside(&added_extension(digest)), home.clone()] {
+    let extensions = [set_aside_extension(digest), added_extension(digest)];
+    let found = extensions.iter().zip(home.look(&extensions, Patience::Reports)?).filter(|it| it.1.is_some());
+    for place in found.map(|it| home.beside(it.0)).chain([home.clone()]) {
         match place.open_privately() {
             Ok(manifest) if manifest.digest() == digest => return Ok(Some(manifest)),
-            Err(error) if error.is_transient() => return Err(error),
+            Err(error) if error.is_transient() || error.is_denied() => return Err(error),
             _ => {}
         }
     }

@@ -1,20 +1,25 @@
 //! Staged copies and mirrors are of whole files. So a job on a view has taken-down samples on its senders' disks that it
-//! has not chosen, and never drops. This thread erases those. No release waits for it.
+//! has not chosen, and never drops. So has a job that began before `reshuffle index` staged newer files there. This thread
+//! erases those. No release waits for it.
 
 use std::{path::PathBuf, thread, time::Duration};
 
 use reshuffle_corpus::{CorpusError, Erasure, Manifest};
 use reshuffle_plan::grid::SampleSet;
 
-use crate::{eraser::staging_roots, pinning::ManifestPlace, takedowns::Takedowns};
+use crate::{eraser::staging_roots, job_corpus::JobManifests, pinning::ManifestPlace, takedowns::Takedowns};
 
-const IN_A_FOLDER_EVERY: Duration = Duration::from_secs(1);
-/// Every sender of a job asks the store.
-const IN_A_STORE_EVERY: Duration = Duration::from_secs(30);
+const VIEW_IN_A_FOLDER_EVERY: Duration = Duration::from_secs(1);
+/// Every sender of a job asks.
+const OTHERWISE_EVERY: Duration = Duration::from_secs(30);
 
 pub fn start(place: ManifestPlace, view: Manifest, staging_root: Option<PathBuf>) {
     let (roots, span) = (staging_roots(staging_root), tracing::Span::current());
-    let pause = if matches!(place, ManifestPlace::Path(_)) { IN_A_FOLDER_EVERY } else { IN_A_STORE_EVERY };
+    let pause = if view.is_view() && matches!(place, ManifestPlace::Path(_)) {
+        VIEW_IN_A_FOLDER_EVERY
+    } else {
+        OTHERWISE_EVERY
+    };
     reshuffle_threads::spawn(move || {
         let (_span, mut takedowns) = (span.enter(), Takedowns::beside(&place));
         let (mut erasure, mut located, mut logged) = (Erasure::default(), 0, None);
@@ -42,5 +47,12 @@ fn locate(takedowns: &Takedowns, view: &Manifest, erasure: &mut Erasure) -> Resu
     let chosen = view.ids_if_chosen(&down)?;
     let chosen: SampleSet = chosen.iter().map(|&id| view.id_in_whole(id)).collect::<Result<_, _>>()?;
     erasure.clear();
-    down.iter().filter(|&&id| !chosen.has(id)).try_for_each(|&id| erasure.add(view.whole(), id))
+    down.iter().filter(|&&id| !chosen.has(id)).try_for_each(|&id| erasure.add(view.whole(), id))?;
+    let own = JobManifests::new(view.whole().clone(), None, None);
+    takedowns.on_other_manifests(view.whole(), |other, samples| {
+        let keys =
+            samples.iter().map(|&id| Ok(other.label(id)?.key)).collect::<Result<Vec<_>, CorpusError>>()?;
+        let mut newer = samples.iter().zip(own.find_keys(&keys)?).filter(|it| it.1.is_none());
+        newer.try_for_each(|(&id, _)| erasure.add(other, id))
+    })
 }

@@ -116,7 +116,8 @@ impl Cluster {
         let is_named = stored_name.is_some() && stored_name.as_ref() == nodes.job_name.name();
         let mut changed = Vec::from_iter(folder.records().take(1).map(|record| record.spec));
         let home = given_manifest.and_then(GivenManifest::home);
-        let place = home.filter(|_| job.grid.key().is_some());
+        let has_readers = job.grid.key().is_some();
+        let place = home.filter(|_| KeptChanges::concern(name.as_ref(), has_readers, !changed.is_empty()));
         // A mistyped place is refused, and not waited for.
         place.filter(|it| !matches!(it.exists(), Ok(true))).map(ManifestPlace::open_existing).transpose()?;
         let kept = place.map(|it| KeptChanges::read(it, name.as_ref())).transpose()?.unwrap_or_default();
@@ -125,16 +126,13 @@ impl Cluster {
         let manifest = folder.index(
             &folder.with_staging(corpus),
             given_manifest,
-            place.is_some(),
+            has_readers && home.is_some(),
             is_named,
             allow_for_changes,
         )?;
         job.check_view(&manifest)?;
-        let takedowns = home.map(|it| Takedowns::admit(it, &manifest, place.is_some())).transpose()?;
+        let takedowns = home.map(|it| Takedowns::admit(it, &manifest, has_readers)).transpose()?;
         allow_for_changes(&manifest)?;
-        if let Some((home, takedowns)) = home.zip(takedowns.as_ref()) {
-            OwnDrops { job, recorded: &changed, takedowns }.warn_of_others(&kept, home, &manifest);
-        }
         ensure!(
             folder.recorded_corpus().is_none_or(|digest| digest == manifest.digest()),
             "{} belongs to another job, on other samples; put its corpus back, or give a new --dir",
@@ -158,6 +156,10 @@ impl Cluster {
             None => job_of_workers_folders(&folder, job, &manifest, nodes)?.resuming(kept_scheme),
             recorded => job.resuming(recorded),
         };
+        kept.admit(&job.spec(&manifest))?;
+        if let Some((home, takedowns)) = home.zip(takedowns.as_ref()) {
+            OwnDrops { job, recorded: &changed, takedowns }.warn_of_others(&kept, home, &manifest);
+        }
         let is_new = folder.recorded_scheme().is_none() && workers_before.is_none();
         let adviser = Adviser::new(job, &manifest)?;
         adviser.report_mixes(

@@ -19,7 +19,6 @@ use reshuffle_program::{
     kept_changes::KeptChanges,
     logging,
     pinning::ManifestPlace,
-    reached::Reached,
     readers::weight_of_source,
 };
 use reshuffle_vetting::Verdicts;
@@ -32,7 +31,8 @@ use reshuffle_wire::{
 use super::{
     added_source::{AddedFlags, refuse_classes_at_another_depth},
     corpus_keeping::{
-        need_for_a_place, own_place, place_that_lacks_changes, rule_out_a_missing_mount, rule_out_a_twin,
+        first_unreleased, need_for_a_place, own_place, place_that_lacks_changes, rule_out_a_missing_mount,
+        rule_out_a_twin,
     },
 };
 use crate::run_argument::{RunArgument, Unconfirmed};
@@ -61,6 +61,9 @@ pub struct Args {
     /// With add: leave out the files that match, if the job has or has dropped all of their samples; may be repeated
     #[arg(long, value_name = "GLOB")]
     as_copy: Vec<String>,
+    /// With add, if an error asks: the highest epoch that the job has begun on any machines
+    #[arg(long, value_name = "N")]
+    highest_epoch: Option<Epoch>,
     /// The manifest that the job began with [default: where the master has it]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
@@ -221,18 +224,18 @@ impl Args {
         } else {
             format!("added {} samples as {name}", sizes.samples())
         };
-        let reached = |place| Reached::of(&place, job.status.job.as_ref(), &job.spec).read();
-        let not_before = own_place(&job.status).map_or(Ok(0), reached).context("nothing was added")?;
-        let change = CorpusChange::Add {
+        let change = |not_before| CorpusChange::Add {
             name: name.into(),
             weight,
-            sizes,
-            addition,
+            sizes: sizes.clone(),
+            addition: addition.clone(),
             sources_before: sources.len(),
             not_before,
         };
-        let after = job.spec.changed(&change, None)?;
+        let after = job.spec.changed(&change(0), None)?;
         self.accept_the_keeping(job, &after).map_err(|line| anyhow!("nothing was added, since {line}"))?;
+        let not_before =
+            first_unreleased(&job.status, &job.spec, self.highest_epoch).context("nothing was added")?;
         if let Err(error) = rule_out_a_twin(&job.status, &after) {
             let now = self.run.ask(&ToMaster::AskStatus)?.spec;
             ensure!(now.is_none_or(|it| it.additions() == job.spec.additions()), GridError::Overtaken);
@@ -243,7 +246,7 @@ impl Args {
         }
         // For a sender that shares the job's folder, and not this user's cache.
         _ = job.manifests.keep_beside(&job.manifests.own_place(), Some(&manifest));
-        let grid = self.put(job, change)?;
+        let grid = self.put(job, change(not_before))?;
         let added = grid.added().find(|(source, it)| source.name == name && it.digest == digest);
         Ok((
             added

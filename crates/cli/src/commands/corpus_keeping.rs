@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use reshuffle_plan::{JobSpec, grid::Addition};
+use reshuffle_plan::{Epoch, JobSpec, grid::Addition};
 use reshuffle_program::{
     kept_changes::{self, KeptChanges},
     pinning::ManifestPlace,
@@ -68,6 +68,28 @@ pub fn rule_out_a_missing_mount(status: &Status, spec: &JobSpec) -> Result<()> {
         note.file()
     );
     Ok(())
+}
+
+/// The first epoch that no machines have released, as far as the note or else the user says. Fails if some machines have
+/// evidently run the job without raising the note. Under `--mix` an addition changes no epoch.
+pub fn first_unreleased(status: &Status, spec: &JobSpec, highest: Option<Epoch>) -> Result<Epoch> {
+    let Some(place) = own_place(status) else { return Ok(0) };
+    let (note, offset) = (Reached::of(&place, status.job.as_ref(), spec), spec.epoch_offset());
+    if let Some(next) = highest.map(|it| it.saturating_add(offset).saturating_add(1)) {
+        // It only spares later additions the flag.
+        _ = note.close_the_gap_at(next);
+        return Ok(note.read()?.max(next));
+    }
+    if let Some(epoch) =
+        status.epoch.filter(|_| spec.schedule().is_none() && !kept_changes::is_or_was_a_copy(&status.corpus))
+    {
+        ensure!(
+            !lasts(|| note.read().is_ok_and(|it| it <= epoch + offset)) && !note.has_a_gap()?,
+            "the job has reached epoch {epoch} without noting all of its epochs beside {place}, and an addition must not \
+             change any that was trained on; give --highest-epoch N, the highest that it has begun on any machines"
+        );
+    }
+    note.read()
 }
 
 fn is_a_file_here(place: &ManifestPlace) -> bool {

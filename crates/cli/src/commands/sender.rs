@@ -75,7 +75,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
     }
     let sizes = manifest.sizes().clone();
     let reader = shared.map_or_else(open, Ok)?;
-    if let Some(place) = args.corpus.pinned()?.filter(|_| manifest.is_view()) {
+    if let Some(place) = args.corpus.pinned()? {
         unchosen_eraser::start(place, manifest.clone(), corpus.staging_root.clone());
     }
     let manifests = JobManifests::new(manifest, Some(corpus.location.clone()), args.corpus.pinned()?);

@@ -21,6 +21,8 @@ pub struct EpochKeeper {
     seen: (u64, bool, Option<(u64, Epoch)>),
     /// The record's place when it last looked.
     home: Option<String>,
+    /// As in [`Note`].
+    start: Option<Epoch>,
     /// The job has had no name under this master, so what was noted of it then counts.
     pub was_unnamed: bool,
 }
@@ -31,6 +33,8 @@ struct Note {
     /// The note of the job before it had a name. Its epochs count.
     former: Option<Reached>,
     epoch: Epoch,
+    /// The epoch of the record's first release, if only a job that resumes would begin there.
+    start: Option<Epoch>,
     /// If an earlier master must have left a note at this path: the notes of which one shows that the path is the job's.
     proofs: Option<Vec<Reached>>,
 }
@@ -44,6 +48,7 @@ impl Note {
         let has_any =
             |notes: &Vec<Reached>| notes.iter().try_fold(false, |has, it| anyhow::Ok(has || it.exists()?));
         if self.proofs.as_ref().map_or(Ok(true), has_any)? {
+            self.start.map_or(Ok(()), |start| self.own.note_a_start_at(start))?;
             self.own.raise_to(epoch)
         } else {
             self.own.away_from_home().raise_to(epoch)
@@ -55,7 +60,7 @@ impl EpochKeeper {
     pub fn start(paths: CorpusPaths) -> Self {
         let (notes, to_write) = mpsc::channel();
         reshuffle_threads::spawn(move || write_all(&to_write));
-        Self { paths, notes, seen: (0, false, None), home: None, was_unnamed: false }
+        Self { paths, notes, seen: (0, false, None), home: None, start: None, was_unnamed: false }
     }
 
     pub fn follow(&mut self, job: &Decisions, master: &Master) {
@@ -66,6 +71,10 @@ impl EpochKeeper {
             return;
         }
         (self.seen, self.home) = (seen, job.home.clone());
+        if let Some(first) = job.release.as_ref().filter(|it| it.serial == 1) {
+            // Some programs count their epochs from 1.
+            self.start = Some(first.epoch).filter(|&it| it > job.spec.epoch_offset() + 1);
+        }
         // The note is begun before the first release, so that a master which dies just after that has left one.
         if job.spec.grid.is_some()
             && copy_mark_of(&self.paths).is_none()
@@ -78,7 +87,7 @@ impl EpochKeeper {
             let as_found =
                 master.job_as_found().map(|(name, order)| Reached::of_order(&place, name.as_ref(), *order));
             let proofs = needs_proof.then(|| as_found.into_iter().chain([own.clone()]).collect());
-            _ = self.notes.send(Note { place, own, former, epoch, proofs });
+            _ = self.notes.send(Note { place, own, former, epoch, start: self.start, proofs });
         }
     }
 }

@@ -128,7 +128,9 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     config.corpus.pinned = args.corpus.pinned()?.map(|it| it.to_string()).unwrap_or_default();
     let paths = &completed(&config.corpus, &recorded);
     let mut changed = ChangedJobs::default();
-    if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
+    let is_concerned =
+        KeptChanges::concern(config.job.as_ref(), has_readers, record.is_some() || is_supervised);
+    if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| is_concerned && !has_launched) {
         // If the manifest is not there, the job waits for it later, where `status` can say so.
         let attempt = || match KeptChanges::read(&manifest, config.job.as_ref()) {
             Err(_) if manifest.is_shown_absent() => Ok(ChangedJobs::default()),
@@ -138,6 +140,7 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         changed = network.reject_callers_during(read)??;
         corpus.iter_mut().for_each(|corpus| corpus.allow_for(&args.job, &changed.all()));
     }
+    record.iter().filter(|_| !is_supervised).try_for_each(|it| changed.admit(&it.payload.spec))?;
     for kept in &changed.own {
         config.expected.changed.extend(match record.filter(|it| it.payload.spec.is_same_job(kept)) {
             Some(own) => {
