@@ -21,9 +21,10 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | Every master's record and a worker's disk go back | The same. | `a_worker_that_was_put_back_while_the_ledgers_were_lost_serves_no_earlier_slice` | `no_fault_that_a_job_must_survive_forks_it` |
 | Replaced workers reach a master that has lost its record | [Two paused workers that wake](what-no-quorum-can-survive.md#replaced-workers-still-run-and-reach-a-master-with-no-record). | `test_replaced_workers_release_no_epoch_again_with_a_master_that_has_lost_its_record` | `test_replaced_workers_that_wake_are_no_majority_for_a_standby` |
 | A frozen command finishes a write as it wakes | [A short pause with no later launch](bugs/launches/a-cut-off-launch-overwrote-checkpoints.md). Its next instruction runs before any of ours, so only the checkpoints' store can fence it. | `test_with_etcd_an_earlier_launch_never_saves_after_its_successor` | `test_a_paused_command_that_is_woken_is_paused_again_at_once` |
-| An addition changes epochs that could not be noted | [A job that never reached them](bugs/changes/an-addition-rewrote-released-epochs.md). Nothing was written, and no store may stop an epoch. | `test_an_addition_changes_no_epoch_that_other_machines_could_not_note` | `test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_addition` |
+| An addition changes epochs that could not be noted | [A job that never reached them](bugs/changes/an-addition-changed-epochs-that-were-not-noted.md). Nothing was written, and no store may stop an epoch. | `test_an_addition_changes_no_epoch_that_read_only_machines_reached_before_a_rollback` | `test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_addition` |
 | A mistyped `--manifest` URL under `run`, on machines that are all new | [A job's first launch](a-missing-manifest-is-never-a-first-start.md#not-done), which writes its manifest at a URL that has none. | `test_new_machines_miss_no_drop_under_a_launch_with_a_mistyped_url` | `test_a_master_with_a_mistyped_manifest_exits` |
 | An old copy as `--manifest`, while the original's share is not mounted | [A manifest that has moved](takedowns.md#a-launch-that-leaves-its-manifest) with its files. | `test_an_old_copy_does_not_stand_in_for_a_share_that_is_not_mounted` | `test_a_job_takes_another_manifest_only_with_its_takedowns` |
+| A row of which only the stored hash is known returns in another shard | [Another row of its length](one-test-for-the-same-sample.md#manifests-of-030), as far as any manifest shows. Only reading all such rows would tell. | `test_a_row_that_could_not_be_read_is_known_in_another_shard` | `test_a_row_of_a_manifest_of_0_3_0_stays_down_under_any_key` |
 | A dropped sample weighs in a batch of unequal fields | [A collator that keeps all](resumes-that-cannot-be-told-apart.md#a-collator-that-drops-samples), and gives the same shapes. | `test_samples_that_a_collator_drops_have_no_weight_in_a_batch_of_unequal_fields` | `test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops` |
 | A split model's transform draws on a prefetcher's thread | [A loop that draws meanwhile](bugs/trainers/a-replicas-generators-drifted-apart.md). A process has one generator, and a draw does not name its thread. | `test_a_replicas_ranks_draw_the_same_numbers_behind_a_prefetchers_thread` | `test_a_replicas_ranks_draw_the_same_numbers_beside_a_random_transform` |
 | With no etcd, an earlier launch goes on beside one on new machines | [The only launch](what-a-launch-cannot-tell.md#an-earlier-launch-on-other-machines-with-no-etcd). The two share no node and no record. | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | `test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor` |

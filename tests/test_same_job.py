@@ -12,6 +12,7 @@ import pytest
 
 from cluster import Nodes, Site, assert_whole, output_of, wait_until
 from launches import assert_refused_by_all
+from open_bugs import bug_shows
 from recipes import refusal
 from test_confirmed_changes import GONE, GONE_TOO, NEWS, drop, keys_in, pinned, up_in  # noqa: F401
 from test_views import make_view, some_of  # noqa: F401
@@ -151,3 +152,17 @@ def test_an_unnamed_jobs_line_is_refused_once_its_corpus_is_indexed_anew(
         [machine] = site.launch(host, *pinned, *flags, command=["true"])
         assert machine.exit_code() == 0
         machine.await_line("has dropped samples that this job may train on")
+
+
+def test_an_addition_changes_no_epoch_that_read_only_machines_reached_before_a_rollback(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "first", *pinned) as job:
+        released = keys_in(job, 5)
+    for note in (tmp_path / "kept").glob("job.reached-*"):  # as if those machines could not write there
+        note.unlink()
+    with up_in(tmp_path, "new", *pinned) as job:
+        keys_in(job, 0)
+        job.command("corpus", "add", NEWS)
+        with bug_shows():
+            assert keys_in(job, 5) == released

@@ -13,6 +13,7 @@ import pytest
 
 import reshuffle
 from cluster import Cluster, output_of, wait_until
+from open_bugs import bug_shows
 from recipes import command, refusal
 from test_added_copies import rows
 from test_corpus_lists import write
@@ -166,3 +167,14 @@ def test_a_row_that_could_not_be_read_stops_jobs_when_its_file_returns_under_ano
     assert (done.returncode, '"renamed.jsonl#2"' in done.stderr) == (2, True)
     take_down(of_0_3_0, ["renamed.jsonl#2"])
     assert ids_in(folder, of_0_3_0) == [0, 1, *range(3, 16)]
+
+
+def test_a_row_that_could_not_be_read_is_known_in_another_shard(
+    folder: Path, of_0_3_0: Path, listing: Listing
+) -> None:
+    (folder / "x.jsonl").unlink()
+    output_of("takedown", "--manifest", of_0_3_0, "--keys", listing(["x.jsonl#2"]), "--corpus", folder)
+    write(folder, {"z.jsonl": rows([20, 2])})
+    output_of("index", folder, "--manifest", of_0_3_0)
+    with bug_shows():
+        assert 2 not in ids_in(folder, of_0_3_0)

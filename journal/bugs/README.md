@@ -216,6 +216,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A takedown missed a row whose type had changed](changes/a-takedown-missed-a-retyped-row.md)
 - [A takedown on a manifest of 0.3.0 did not follow its rows](changes/a-takedown-on-an-old-manifest-followed-nothing.md)
 - [An added snapshot brought excluded and held-out files](changes/an-added-snapshot-brought-excluded-files.md)
+- [A line without `--readers` lost its job's changes](changes/a-line-without-readers-lost-its-changes.md)
+- [A trial and its job missed each other's drops](changes/two-schemes-under-one-name.md)
+- [Indexing anew brought an unnamed job's dropped samples back](changes/indexing-anew-brought-an-unnamed-jobs-drops-back.md)
+- [An addition changed epochs that were not noted](changes/an-addition-changed-epochs-that-were-not-noted.md)
+- [The batch script overrode a settings file](changes/the-batch-script-overrode-a-settings-file.md)
 - [Change files that could not be read counted as none](changes/unread-change-files-counted-as-none.md)
 
 ## Masters and the job record
@@ -516,6 +521,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The eraser deleted files of the user's](security/the-eraser-deleted-a-users-files.md)
 - [A spare kept dropped samples](security/a-spare-kept-dropped-samples.md)
 - [The batch script left the corpus in the home folder](security/the-batch-script-left-the-corpus-at-home.md)
+- [A shard that was newer than the job kept a taken-down row](security/a-newer-shard-kept-a-taken-down-row.md)
 - [An unsealed record could use up a job's numbers](security/unsealed-record-used-up-numbers.md)
 
 ## Tests
