@@ -697,7 +697,7 @@ def test_a_new_trainer_takes_an_epoch_loader_back_only_if_told(lightning_parts, 
     assert module.model.trained_on == order
 
 
-def test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_short(
+def test_lightning_with_an_epoch_loader_refuses_to_skip_an_epoch_that_a_stop_cut_short(
     lightning_parts, open_dataset, order, tmp_path
 ):
     make_trainer, make_module, _ = lightning_parts
@@ -709,9 +709,9 @@ def test_lightning_with_an_epoch_loader_goes_on_with_an_epoch_that_a_stop_cut_sh
     trainer, module, resumed = make_trainer(), Stopping(), make_module()
     trainer.fit(module, EpochLoader(DataLoader(open_dataset(), 8)))
     trainer.save_checkpoint(path := tmp_path / "last.ckpt")
-    with suppress(reshuffle.StateMismatch):
+    with pytest.raises(reshuffle.StateMismatch, match=r"epoch 0 was cut short.*DataModule"):
         make_trainer().fit(resumed, EpochLoader(DataLoader(open_dataset(), 8)), ckpt_path=path)
-        assert module.model.trained_on + resumed.model.trained_on == order
+    assert module.model.trained_on + resumed.model.trained_on == order[:24]
 
 
 @pytest.mark.parametrize("way", ["stop", "hook", "no last step"])
@@ -770,3 +770,10 @@ def test_a_checkpoint_with_no_position_loads_with_untrained(lightning_parts, ope
         make_trainer(limit_val_batches=0).fit(resumed, data(), ckpt_path=path)
     make_trainer(limit_val_batches=0).fit(resumed, data(untrained=2), ckpt_path=path)
     assert module.model.trained_on + resumed.model.trained_on == order
+
+
+def test_seed_everything_reaches_the_loaders_processes(lightning_parts, monkeypatch):
+    make_trainer, make_module, make_data = lightning_parts
+    monkeypatch.setenv("PL_SEED_WORKERS", "1")  # as `seed_everything(workers=True)` does
+    make_trainer(max_steps=1).fit(make_module(), datamodule=(data := make_data()))
+    assert data._loader.worker_init_fn.keywords == {"rank": 0}

@@ -69,7 +69,8 @@ pub enum CorpusError {
 
     /// The selections are given as flags.
     #[error(
-        "manifest {} was made with `{made_with}`, not `{wanted}`; give the same settings, or another --manifest",
+        "manifest {} was made with `{made_with}`, not `{wanted}`; give the same settings or, for a new job, run \
+         `reshuffle index` with these and the same --manifest",
         shown(path)
     )]
     OtherSelection { path: PathBuf, made_with: String, wanted: String },
@@ -118,7 +119,7 @@ impl CorpusError {
         matches!(self, Self::Unavailable { cause, .. } if cause.contains(DENIED))
     }
 
-    /// Whether narrow keys or a cache hide what may lie beside a manifest, and nothing shows that anything does.
+    /// Whether narrow keys or a cache hide what may lie beside a manifest.
     pub fn leaves_open_whether_it_exists(&self) -> bool {
         matches!(self, Self::Unavailable { cause, .. } | Self::Unusable { problem: cause, .. } if cause.contains(MAY_EXIST))
     }

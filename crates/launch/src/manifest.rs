@@ -13,8 +13,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{
-    Change, CorpusError, IndexOptions, Location, Manifest, Selection, Sharing, Strays, claim_copies,
-    default_staging_root, is_a_bare_folder,
+    Change, CorpusError, IndexOptions, Location, Manifest, Patience, Selection, Sharing, Strays,
+    claim_copies, default_staging_root, is_a_bare_folder,
 };
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{JobSpec, SchemeKind, grid::SampleSet};
@@ -127,7 +127,7 @@ impl Launch {
         }
         let manifest = if let Some(place) = &self.args.manifest {
             let has_readers = self.args.job.grid.key().is_some();
-            let manifest = place.open_as(corpus.view.as_ref())?;
+            let manifest = self.open_given(place, &corpus, earlier_jobs)?;
             self.args.job.check_view(&manifest)?;
             let read = || KeptChanges::await_them(place, self.args.job_name.name(), self.args.launch_timeout);
             let resumed = Vec::from_iter(earlier_jobs.iter().filter(|it| self.resumes(it, &manifest)));
@@ -184,6 +184,32 @@ impl Launch {
             ));
         }
         Ok(Indexed { manifest, others, kept_scheme, kept_job, may_be_the_unnamed_job, takedowns })
+    }
+
+    /// Fails, and names the right one, if indexing has replaced the manifest of the stored job that this line names.
+    fn open_given(
+        &self,
+        place: &ManifestPlace,
+        corpus: &CorpusSpec,
+        stored: &[EarlierJob],
+    ) -> Result<Manifest> {
+        let manifest = place.open_as(corpus.view.as_ref())?;
+        if self.args.new_job || manifest.is_view() || stored.iter().any(|it| self.resumes(it, &manifest)) {
+            return Ok(manifest);
+        }
+        for earlier in stored.iter().filter(|it| !it.is_given_up && self.args.request().names(it.evidence()))
+        {
+            let Some(digest) = earlier.recipe.as_ref().and_then(|it| it.digest) else { continue };
+            ensure!(
+                !place
+                    .open_set_aside(digest)
+                    .is_ok_and(|it| it.is_some_and(|own| self.resumes(earlier, &own))),
+                "the corpus has been indexed anew since this job began; to go on with it, give --manifest {}. To \
+                 delete it and train on what is there now, give --new-job",
+                place.set_aside_as(digest)?
+            );
+        }
+        Ok(manifest)
     }
 
     /// The manifest of the stored job that this line means, or else the corpus's. Adds to `others` as in [`Indexed`].
@@ -409,9 +435,9 @@ impl Launch {
         let strays = if has_moved { Strays::Refuse } else { Strays::Ignore };
         // A path that the job has had is no typo. No link can be followed to a folder that is missing.
         let is_the_jobs_path = origins.iter().any(|it| it.corpus == here.corpus || it.typed == here.typed);
-        let check = |corpus: &CorpusSpec, manifest: &Manifest| {
-            let check = || pinning::hold_to(corpus, manifest, strays);
-            if must_be_there { indexing::outlasting_outages(|| false, check) } else { check() }
+        let check = |corpus: &CorpusSpec, manifest: &Manifest| match must_be_there {
+            true => indexing::outlasting_outages(|| false, || pinning::hold_to(corpus, manifest, strays)),
+            false => pinning::hold_to_with(Patience::Reports, corpus, manifest, strays),
         };
         let cause_of_absence = |error: &CorpusError, source: &CorpusSpec, part: &Manifest| match error {
             CorpusError::NoCorpus { corpus } if is_the_jobs_path => Some(format!("{corpus} does not exist")),

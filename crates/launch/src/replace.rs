@@ -3,7 +3,7 @@
 use std::{env, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Strays, is_a_bare_folder};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Strays, is_a_bare_folder};
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_program::{corpus::CorpusSpec, kept_changes, pinning, takedowns::Takedowns};
 use reshuffle_shell::{addresses, security::Security};
@@ -48,6 +48,13 @@ impl LaunchFlags {
         // Other machines need not have the manifest, nor keys for it.
         if is_new && self.manifest.is_some() && given.is_none() {
             return Ok(false);
+        }
+        let is_the_job = match &given {
+            Some(given) => self.job.gives(earlier.job, given),
+            None => request.judge(earlier.evidence(), Samples::Unexplained) != Verdict::Another,
+        };
+        if is_new && is_the_job {
+            self.rule_out_a_move(earlier).context("--replace has not stopped the earlier launch")?;
         }
         self.has_a_sound_corpus(earlier, manifest, given)
     }
@@ -219,7 +226,7 @@ fn check_sources_in_reach(
 ) -> Result<(), CorpusError> {
     corpus.by_source(manifest).iter().try_for_each(|(source, part)| {
         let is_unmounted = || is_pinned && is_a_bare_folder(&source.location, &source.selection, part);
-        match pinning::hold_to(source, part, strays) {
+        match pinning::hold_to_with(Patience::Reports, source, part, strays) {
             Err(error @ CorpusError::Changed { .. }) if !is_unmounted() => Err(error),
             _ => Ok(()),
         }

@@ -93,7 +93,9 @@ impl Takedowns {
     /// is any go on only if the user has said that there is none.
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
         match self.places.catch_up() {
-            Err(error) if error.leaves_open_whether_it_exists() && self.is_empty() => {
+            Err(error)
+                if error.leaves_open_whether_it_exists() && self.is_empty() && !self.places.is_seen()? =>
+            {
                 if !are_said_to_be_none() {
                     return Err(error.followed_by(&format!(
                         "If no sample is taken down from this manifest, nor will be, you may set {NONE_VARIABLE}=1 instead"
@@ -274,7 +276,7 @@ impl Takedowns {
         ensure!(has_readers || count == 0, reshuffle_master::needs_readers(count, &place.to_string()));
         ensure!(
             count as u64 != manifest.sizes().samples(),
-            "all of the job's samples are taken down from {place}; give another --manifest or --view"
+            "all of the job's samples are taken down from {place}; give another corpus or --view"
         );
         Ok(drops)
     }

@@ -114,7 +114,7 @@ situations! {
     a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed:
         28_519, "a failed opening of a store tears a copy";
     a_lease_that_was_given_up_for_other_members_stays_revoked_when_the_members_change_back:
-        11_220_000_763, "all ranks ask for their epoch again after the members have changed";
+        11_220_001_790, "all ranks ask for their epoch again after the members have changed";
     a_wiped_worker_may_hear_what_its_trainers_hold_before_it_hears_of_its_launch:
         1_750_009_714, "a worker hears what its trainers hold before it hears of its launch";
     a_read_in_an_early_start_does_not_wait_long_behind_other_fetches:
@@ -174,7 +174,7 @@ situations! {
         "the job has no faults",
         "a worker that reads have made unready does not hold the next round back";
     a_launch_takes_effect_only_with_the_promise_of_every_ledger:
-        14_191_013_882, "a launch waits for a ledger's promise";
+        14_191_013_994, "a launch waits for a ledger's promise";
     the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade:
         13_441_005_515, "a job whose history has forked is upgraded";
     reads_in_file_order_wait_no_longer_than_the_pass:

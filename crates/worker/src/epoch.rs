@@ -14,6 +14,7 @@ use reshuffle_store::PREFETCHED;
 use reshuffle_wire::{
     control::{BallotNumber, Directive, EarlyStart, Goal, GoalId, JobState, Release},
     local::{Lease, NO_LEASE, RestHeader},
+    numbering::Numbering,
     peer::ExchangeId,
     record::JobRecord,
 };
@@ -37,6 +38,7 @@ pub struct EpochState {
     disk: DiskLimit,
     memory: Memory,
     pub spec: JobSpec,
+    pub numbering: Numbering,
     pub job: JobState,
     /// The number of the record that the roster and the release are from.
     pub record_number: BallotNumber,
@@ -127,6 +129,7 @@ impl EpochState {
             memory,
             in_hand: InHand::Unknown { oldest_serial: 0 },
             has_skipped_releases: false,
+            numbering: Numbering::of(record.run, &decided.spec),
             spec: decided.spec,
             job: JobState::new(decided.roster, decided.release),
             record_number: record.number,
@@ -393,7 +396,7 @@ impl EpochState {
     /// `must_plan_anew` asks for a new plan even if the target is the same.
     pub fn take_directive(&mut self, record: Option<JobRecord>, directive: &Directive, must_plan_anew: bool) {
         let (coming, goal, known) = (directive.coming(), directive.goal, self.job.release.clone());
-        if let Some(JobRecord { number, payload, .. }) = record {
+        if let Some(JobRecord { run, number, payload, .. }) = record {
             // What an earlier launch released may be no part of this one's history.
             if payload.roster.launch != self.job.roster.launch {
                 self.job.set_release(None);
@@ -406,7 +409,12 @@ impl EpochState {
             {
                 self.target = None;
             }
-            self.spec = payload.spec;
+            // The ids of such a slice may go to other samples.
+            if matches!(&self.in_hand, InHand::Reading(held) if self.spec.adds_beyond(&payload.spec, held.epoch))
+            {
+                self.in_hand = InHand::Nothing;
+            }
+            (self.numbering, self.spec) = (Numbering::of(run, &payload.spec), payload.spec);
             (self.job.roster, self.record_number) = (payload.roster, number);
             self.job.set_release(payload.release);
         }
@@ -451,7 +459,7 @@ impl EpochState {
         let target =
             Target { spec: self.spec.clone(), release, readable, members, goal, leg, is_filling, origin };
         let lease = target.readable.as_ref().and_then(|release| self.lease_on(release));
-        // Trainers keep the plan that they read by, even if the job turns to a history with other changes.
+        // Trainers keep the plan that they read by, even if the job turns to a history with other drops.
         let is_being_read = matches!(self.in_hand, InHand::Reading(_)) && self.released().is_some();
         let is_new_slice = self.target.as_ref().is_none_or(|old| old.readable != target.readable)
             || !is_being_read && self.leased().is_some_and(|(_, old)| Some(old) != lease);
@@ -599,6 +607,10 @@ impl EpochState {
     }
 
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
+        // Blocks that wait may have come before the ids of added samples went to others.
+        if cache.policy.follow_the_additions(&self.spec) {
+            cache.pipeline.drop_undecoded_blocks();
+        }
         cache.policy.follow_the_corpus(&self.spec, self.readable().map(|release| release.serial));
         let training_order = plan.released.as_ref().map_or(&[][..], |released| &released.samples);
         let has_rounds = self.spec.rounds() > 1;
@@ -705,11 +717,16 @@ impl EpochState {
     /// What to tell the operator if a fixed `--disk` is less than so many bytes.
     pub fn disk_shortfall(&self, slice_bytes: u64) -> Option<String> {
         let disk = self.disk.fixed_bytes().filter(|&disk| disk < slice_bytes)?;
-        let and = if self.spec.sizes.validation_ids().is_empty() { "" } else { " and its validation part" };
+        let workers = self.job.roster.members.count();
+        // The validation part alone may be too much, as before any goal. The advice must allow for a slice too.
+        let (slice_bytes, and) = match self.spec.sizes.validation_ids().is_empty() {
+            true => (slice_bytes, ""),
+            false => (slice_bytes.max(self.spec.ample_disk(workers)), " and its validation part"),
+        };
         Some(format!(
             "needs {slice_bytes} bytes or more for its slice{and}, but its --disk is {disk}; \
              restart it with more, or add workers{}",
-            self.spec.flags_that_fit(disk, self.job.roster.members.count())
+            self.spec.flags_that_fit(disk, workers)
         ))
     }
 

@@ -58,6 +58,8 @@ pub struct Worker {
     master: MasterLink,
     /// Known from the worker's record, or else from a master's first proposal or its welcome.
     spec: Option<JobSpec>,
+    /// `spec` is from the worker's record, and so says what the ids on its disk mean.
+    is_spec_saved: bool,
     /// Known from the worker's record, or else from a master's first directive.
     pub(super) state: Option<EpochState>,
     pub(super) storage: Storage,
@@ -83,6 +85,8 @@ pub struct Worker {
     /// What the parts last asked of the cache.
     demands: Demands,
     last_report: WorkerReport,
+    /// While trainers wait for a disk that has a problem: how many samples of the slice it holds, and since when.
+    held_up_by_the_disk: Option<(u32, Time)>,
     /// The last checkpoint that this master was sent.
     checkpoint_sent: Option<CheckpointId>,
     /// Whom the master is waiting for, to pass on to trainers.
@@ -125,6 +129,7 @@ impl Worker {
             seat: seat_of(folder_secret, identity.incarnation),
             master: MasterLink::new(identity, config.job, masters, term),
             spec: state.as_ref().map(|state| state.spec.clone()),
+            is_spec_saved: state.is_some(),
             state,
             storage: Storage::UNTRIED,
             turning: None,
@@ -142,6 +147,7 @@ impl Worker {
             trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of, discards),
             demands: Demands::default(),
             last_report: WorkerReport::default(),
+            held_up_by_the_disk: None,
             checkpoint_sent: None,
             waiting_for: String::new(),
             eraser: None,
@@ -318,7 +324,7 @@ impl Worker {
                     // The disk may be right and the master wrong, so the worker keeps the one and leaves the other.
                     Err(error @ OpenError::OtherJob) => {
                         (self.spec, self.state, self.storage) = (None, None, Storage::UNTRIED);
-                        (self.record, self.course) = Default::default();
+                        (self.record, self.course, self.is_spec_saved) = Default::default();
                         self.master.disown_job(now, error.to_string(), out);
                     }
                     Err(error) => out.fail(error),
@@ -405,7 +411,8 @@ impl Machine for Worker {
         if let Some(put_off) = &mut self.turning {
             return put_off.push(Event::PeerMessage(link, body));
         }
-        self.server.receive(now, link, &body, self.spec.as_ref(), self.storage.cache_mut(), out);
+        let run = self.state.as_ref().map(|state| state.numbering.first_id());
+        self.server.receive(now, link, &body, run, self.storage.cache_mut(), out);
     }
 
     fn preparer(&self, link: LinkId) -> Option<Prepare> {
@@ -477,6 +484,7 @@ impl Machine for Worker {
         while let Some(done) = self.pool.finished() {
             self.finish_task(now, done, out);
         }
+        self.pool.follow_lanes(self.storage.cache().and_then(|it| it.store().landing().oldest_write()));
         let parts_due = self.advance(now, out);
         if let Some(state) = &self.state {
             self.trainers.count_read_wait(now, state);
