@@ -376,8 +376,9 @@ def test_other_machines_take_no_addition_until_they_know_how_far_the_job_has_com
 ) -> None:
     if are_out_of_date:
         with up_in(tmp_path, "new", *pinned) as job:
-            job.epoch(2)
+            job.epoch(0)
     with up_in(tmp_path, "first", *pinned) as job:
+        job.epoch(0)
         released = list(job.epoch(5)["w0"].keys)
     with up_in(tmp_path, "new", *pinned) as job:
         assert "once training has begun" in refusal("corpus", job.run, "add", NEWS)
@@ -675,7 +676,7 @@ def test_a_manifest_that_index_has_set_aside_keeps_its_changes(tmp_path, pinned)
     shutil.copy(pinned[-1], aside)
     with up_in(tmp_path, "third", *pinned[:-1], f"{aside}{aside.suffix}") as job:
         assert keys_in(job, 2) == keys - {GONE_TOO} | {"more/late"}
-    with up_in(tmp_path, "other", *pinned) as job:
+    with up_in(tmp_path, "other", "--job", "other", *pinned) as job:
         assert len(keys_in(job, 0)) == 102
 
 

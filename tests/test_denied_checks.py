@@ -79,9 +79,12 @@ def test_a_denial_switches_no_check_off(monkeypatch: pytest.MonkeyPatch, fault: 
         assert_refused(plan_of(*words))
 
 
-def test_a_card_above_that_may_be_seen_and_not_read_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("verbs", [["GET"], ["GET", "HEAD"]], ids=" and ".join)
+def test_a_card_above_that_may_be_seen_and_not_read_is_refused(
+    monkeypatch: pytest.MonkeyPatch, verbs: list[str]
+) -> None:
     def deny(request: Any) -> object:
-        return DENIED if request.command == "GET" and request.path.endswith(".md") else None
+        return DENIED if request.command in verbs and request.path.endswith("/README.md") else None
 
     with bucket(monkeypatch, FAULTS["a card"][0], interfere=deny):
         assert_refused(["index", CORPUS], "t/README.md", "--exclude README.md")

@@ -60,7 +60,7 @@ def test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_ad
             state = saver.state_dict(len(list(islice(saver, 12))))
         with Cluster(tmp_path / "corpus", tmp_path / "new", 1, *flags) as job:
             job.epoch(1)
-            job.command("corpus", "add", f"news={tmp_path / 'news'}")
+            job.command("corpus", "add", f"news={tmp_path / 'news'}", "--highest-epoch", 1)
             resumer = dataset_of(job)
             with pytest.raises(reshuffle.StateMismatch):  # noqa: PT012, since either call may refuse it
                 resumer.load_state_dict(state)

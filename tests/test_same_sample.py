@@ -108,6 +108,36 @@ def test_an_earlier_view_has_a_hole_for_a_row_whose_type_has_changed(
     assert visible(folder, manifest, view="v") == {"0.parquet#1", "0.parquet#3"}
 
 
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_row_stays_down_by_the_bytes_that_other_columns_gave_it(
+    folder: Path, take_down: TakeDown, is_cut: bool
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(shard := folder / "0.parquet", has_a_null=False)
+    output_of(*index, "--columns", "text")
+    take_down(manifest, ["0.parquet#1"])
+    output_of(*index)
+    if is_cut:
+        pytest.importorskip("pandas").read_parquet(shard).drop(1).to_parquet(shard, index=False)
+    else:
+        shard = shard.rename(folder / "1.parquet")
+    output_of(*index)
+    assert visible(folder, manifest) == {f"{shard.name}#{it}" for it in ([0, 1, 2] if is_cut else [0, 2, 3])}
+
+
+def test_a_row_whose_new_bytes_are_common_takes_no_other_down(folder: Path, take_down: TakeDown) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(folder / "0.parquet", has_a_null=False)
+    save(folder / "1.parquet", has_a_null=False)
+    output_of(*index)
+    take_down(manifest, ["0.parquet#1"])
+    output_of(*index, "--columns", "year")
+    save(folder / "2.parquet", has_a_null=False)
+    output_of(*index, "--columns", "year")
+    with reshuffle.open(folder, manifest, columns=["year"]) as corpus:
+        assert len(corpus) == 11
+
+
 def test_equal_files_of_other_partitions_keep_their_rows(folder: Path, take_down: TakeDown) -> None:
     manifest = folder.with_name("job")
     save(first := folder / "lang=de/0.parquet")

@@ -61,7 +61,11 @@ def test_a_machine_that_was_killed_while_it_indexed_keeps_no_copy_that_a_drop_wo
     stagings = dict.fromkeys(HOSTS, rows.site.folder / "new") | {"c": share / "c"}
     flags = dict.fromkeys(HOSTS, ())
     if case != "no locks":
-        flags = dict.fromkeys(HOSTS, ("--manifest", rows.site.folder / "elsewhere")) | {"a": rows.manifest()}
+        # One path leads each machine to another folder, as where a share is not mounted.
+        manifest = rows.manifest()[-1]
+        flags = dict.fromkeys(HOSTS, ("--manifest", f"/proc/self/cwd/{manifest.name}"))
+        (elsewhere := rows.site.folder / "elsewhere").mkdir()
+        options = {it: {"prefix": ["env", "-C", manifest.parent if it == "a" else elsewhere]} for it in HOSTS}
     machines = [start(rows, it, stagings[it], "--senders", 1, *flags[it], **options[it]) for it in HOSTS]
     wait_until(lambda: "worker" in machines[2].nodes(), "it is back")
     wait_until(lambda: not copies(share / "c"), "its copies are deleted")

@@ -136,9 +136,6 @@ impl Launch {
             let kept = if is_concerned { read()? } else { Default::default() };
             takedowns = Takedowns::admit(place, &manifest, has_readers)?;
             kept_changes::allow_for(&manifest, &self.args.job, kept.all().iter().chain(&stored.changed))?;
-            for earlier in resumed.iter().filter(|_| !self.args.new_job) {
-                kept.admit(&self.args.job.resuming(Some(earlier.job.scheme)).spec(&manifest))?;
-            }
             kept_scheme = match kept.scheme(&manifest, &self.args.job) {
                 Err(_) if is_resumed || self.args.new_job => None,
                 scheme => scheme?,

@@ -87,7 +87,7 @@ impl ChangedJobs {
         {
             bail!(
                 "the unnamed job with these settings has dropped samples, and its corpus has been indexed anew since; to \
-                 go on with it, give --manifest {former}. To begin without its drops, give a --job, or under `run` --new-job"
+                 go on with it, give the former manifest, which is kept with a suffix: --manifest {former}. To begin without its drops, give a --job, or under `run` --new-job"
             );
         }
         Ok(meant.map(|it| it.scheme))

@@ -286,6 +286,17 @@ impl Takedowns {
         note_all(&self.all(), whole, &self.home)
     }
 
+    /// Repeats on this new manifest the takedowns of rows that it reads as other bytes, so that later ones know those too.
+    pub fn mark_new_bytes(&mut self, whole: &Manifest) -> Result<()> {
+        let found =
+            Vec::from_iter(find_all(&self.all(), whole, &self.home)?.into_iter().map(|it| it.samples));
+        let unmarked = Takedown::unmarked_among(&self.all(), whole, &SampleSet::union(&found))?;
+        if !unmarked.is_empty() {
+            self.add(whole, &unmarked)?;
+        }
+        Ok(())
+    }
+
     /// Lets checks of the corpus allow for the takedowns, as far as those can be read.
     pub fn allow_for(place: Option<&ManifestPlace>, manifest: &Manifest) {
         if let Some(Err(error)) = place.map(|it| Self::read(it)?.apply_to(manifest)) {

@@ -50,10 +50,13 @@ pub fn run(args: Args) -> Result<()> {
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
     let (manifest, former) = publishing::index_at(&place, &corpus, &options)?;
     // A manifest is of use without its takedowns being read here, and a launch says what is wrong with them.
-    if let Some(takedowns) = Takedowns::read(&place).ok().filter(|it| !it.is_empty()) {
+    if let Some(mut takedowns) = Takedowns::read(&place).ok().filter(|it| !it.is_empty()) {
         if let Err(error) = takedowns.carry_over_to(&manifest) {
             logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
         }
+        takedowns.mark_new_bytes(&manifest).with_context(|| {
+            format!("{place} is written, but its takedowns lack the new bytes of their rows; run this again")
+        })?;
         let down = takedowns.apply_to(&manifest).with_context(|| format!("no job can use {place} yet"))?;
         logging::notice(&format!("{} of its samples are taken down", SampleSet::union(&down).len()));
     }

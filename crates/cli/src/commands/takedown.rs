@@ -147,7 +147,10 @@ fn learn_missing_hashes(
             logging::warning(&format!("copies of {} samples may be missed, since {first}", lost.len()));
         }
     }
-    Ok(if read.is_empty() { () } else { whole.learn_hashes_of(&read)? })
+    if !read.is_empty() {
+        whole.learn_hashes_of(&read)?;
+    }
+    Ok(())
 }
 
 /// A takedown binds bytes, so its list must name every training sample that has them. Prints those that it lacks.

@@ -197,6 +197,29 @@ impl Takedown {
         Ok(self.marks().into_iter().map(taken).collect())
     }
 
+    /// Those of these samples of the `whole` manifest that are `down` only by their rows, and that marks of their bytes
+    /// would find again with no other sample.
+    pub fn unmarked_among(
+        takedowns: &[&Self],
+        whole: &Manifest,
+        down: &SampleSet,
+    ) -> Result<SampleSet, CorpusError> {
+        let all = Samples::of(whole);
+        if !all.has_rows() {
+            return Ok(SampleSet::default());
+        }
+        let marked = FxHashSet::from_iter(takedowns.iter().flat_map(|it| it.marks()).map(|it| it.content));
+        let mut unmarked = all.with_ids(down)?;
+        unmarked.retain(|it| !it.hashes().any(|it| marked.contains(&it)));
+        let ids = if unmarked.is_empty() { 0..0 } else { 0..whole.sizes().samples() };
+        let alike = with_hashes_of(&unmarked, &all, ids)?;
+        let common =
+            FxHashSet::from_iter(alike.iter().filter(|it| !down.has(it.id)).flat_map(Traits::hashes));
+        unmarked
+            .retain(|it| it.id.0 < whole.sizes().samples() && !it.hashes().any(|it| common.contains(&it)));
+        Ok(unmarked.iter().map(|it| it.id).collect())
+    }
+
     /// The subset of these samples of the `whole` manifest whose keys it does not have.
     pub fn unnamed_among(&self, whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
         if samples.is_empty() {

@@ -99,6 +99,11 @@ pub trait Source: Send + Sync {
     /// A file beside those that the corpus names, and a source that reads it. `None` if this user sees none.
     fn companion(&self, path: &[u8]) -> Result<Option<Companion>, CorpusError>;
 
+    /// Whether there may be such a [companion](Self::companion). A denial casts no doubt, since it will not be read.
+    fn may_have_companion(&self, path: &[u8]) -> Result<bool, CorpusError> {
+        Ok(self.companion(path)?.is_some())
+    }
+
     /// From now on, [`Self::unanswered`] says that a check has not been made.
     fn note_a_denial(&self, _doubt: Doubt) {}
 

@@ -49,19 +49,27 @@ impl OuterLists {
         folders.retain(|(_, way_down)| !(way_down.is_empty() && corpus.is_a_whole_folder()));
         let real = folders.len();
         folders.extend(typed_paths.iter().flat_map(|path| corpus.folders_above_link(path)));
-        let places = folders.iter().enumerate().flat_map(|folder| PATHS.map(|path| (folder, path))).collect();
-        let found = on_threads(LOOKS_AT_ONCE, places, |((place, (folder, way_down)), path)| {
+        let mut lists = Self::default();
+        let mut places = Vec::new();
+        for path in PATHS {
+            let (kind, _) = Sidecar::of(path.as_bytes()).expect("each of the paths is a record's");
+            let name = kind.name().unwrap_or(path);
+            for (place, (folder, way_down)) in folders.iter().enumerate() {
+                if !selection.exclude.contains(name) {
+                    places.push((place, folder, way_down, path, kind));
+                } else if folder.may_have_companion(path.as_bytes())? {
+                    lists.excluded.push(name);
+                }
+            }
+        }
+        places.sort_by_key(|it| it.0);
+        let found = on_threads(LOOKS_AT_ONCE, places, |(place, folder, way_down, path, kind)| {
             Ok::<_, CorpusError>(
-                folder.companion(path.as_bytes())?.map(|found| (found, way_down, path, place >= real)),
+                folder.companion(path.as_bytes())?.map(|found| (found, way_down, kind, place >= real)),
             )
         })?;
-        let mut lists = Self::default();
-        for ((source, file), way_down, path, is_above_link) in found.into_iter().flatten() {
-            let (kind, _) = Sidecar::of(&file.path).expect("each of the paths is a record's");
-            let name = kind.name().unwrap_or(path);
-            if selection.exclude.contains(name) {
-                lists.excluded.push(name);
-            } else if kind != Sidecar::DatasetCard || file.stamp.bytes <= MAX_CARD_BYTES {
+        for ((source, file), way_down, kind, is_above_link) in found.into_iter().flatten() {
+            if kind != Sidecar::DatasetCard || file.stamp.bytes <= MAX_CARD_BYTES {
                 lists.heeded.push(OuterList {
                     kind,
                     source,

@@ -135,6 +135,8 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
         // If the manifest is not there, the job waits for it later, where `status` can say so.
         let attempt = || match KeptChanges::read(&manifest, config.job.as_ref()) {
             Err(_) if manifest.is_shown_absent() => Ok(ChangedJobs::default()),
+            // The look for takedowns holds such a job later too.
+            Err(error) if !has_readers && error.awaits_other_keys() => Ok(ChangedJobs::default()),
             outcome => outcome,
         };
         let read = || indexing::outlasting_outages(|| false, attempt);

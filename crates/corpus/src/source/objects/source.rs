@@ -656,6 +656,11 @@ impl Source for Objects {
         }
     }
 
+    fn may_have_companion(&self, path: &[u8]) -> Result<bool, CorpusError> {
+        let apart = Self { denial: Arc::default(), ..self.clone() };
+        Ok(apart.companion(path)?.is_some() || apart.denial.get().is_some())
+    }
+
     fn note_a_denial(&self, doubt: Doubt) {
         _ = self.denial.set(doubt);
     }
