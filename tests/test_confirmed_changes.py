@@ -13,7 +13,6 @@ import reshuffle
 from cluster import Cluster, Nodes, Site, launch_port, output_of, run_reshuffle, wait_until, write_corpus
 from cluster.machines import Machine
 from etcd_server import Etcd
-from open_bugs import bug_shows
 from recipes import refusal
 from web_store import serving
 

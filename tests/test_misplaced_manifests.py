@@ -81,7 +81,7 @@ def test_an_addition_changes_no_epoch_that_was_released_after_a_move(tmp_path, p
         )
     with up_in(tmp_path, "new", *OURS, *pinned[:-1], new) as job:
         job.epoch(1)
-        # A job that began at epoch 5 is asked how far it came. The note must outweigh an answer that is too low.
+        # A job that began at epoch 5 is asked how far it came. The note must outweigh too low an answer.
         job.command("corpus", "add", NEWS, *([] if is_copied_alone else ["--highest-epoch", 1]))
         assert keys_in(job, 5) == released
 

@@ -100,7 +100,9 @@ def test_a_job_that_resumes_beyond_its_note_says_once_how_far_it_had_come(
         keys_in(job, 3)
         assert "--highest-epoch" in refusal("corpus", job.run, "add", NEWS)
         assert json.loads(job.command("corpus", "add", NEWS, "--highest-epoch", 5)) == {"from_epoch": 6}
-        assert json.loads(job.command("corpus", "add", "more=synthetic:samples=4,size=9")) == {"from_epoch": 6}
+        assert json.loads(job.command("corpus", "add", "more=synthetic:samples=4,size=9")) == {
+            "from_epoch": 6
+        }
 
 
 def line_of_up(tmp_path: Path, run: str, *flags: object) -> list[object]:
@@ -125,7 +127,9 @@ def test_a_line_that_has_lost_its_readers_is_refused_on_new_machines(
         assert site.launch(host, *line, *flags, command=["true"])[0].exit_code() == 0
 
 
-def test_a_trial_under_another_scheme_misses_no_drop_of_its_namesake(tmp_path: Path, pinned: list[object]) -> None:
+def test_a_trial_under_another_scheme_misses_no_drop_of_its_namesake(
+    tmp_path: Path, pinned: list[object]
+) -> None:
     line = [*pinned, "--job", "j"]
     with up_in(tmp_path, "trial", *line) as trial:
         keys_in(trial, 0)

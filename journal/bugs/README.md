@@ -194,6 +194,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A mixture's sources were never compared](corpus/sources-were-never-compared.md)
 - [Links and copies doubled samples, or leaked held-out ones](corpus/links-and-copies-doubled-samples.md)
 - [A saved dataset trained on its other splits](corpus/a-saved-dataset-trained-on-its-other-splits.md)
+- [The advice to exclude a denied README was refused too](corpus/the-advice-to-exclude-a-denied-readme-was-refused.md)
 - [`--train-on` made data of token files' indexes](corpus/train-on-made-data-of-token-indexes.md)
 
 ## Additions, drops and manifests
@@ -262,6 +263,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Epochs were released past a silent store](changes/epochs-were-released-past-a-silent-store.md)
 - [A job moved to another manifest by accident](changes/a-job-moved-to-another-manifest-by-accident.md)
 - [A trial lowered a job's highest epoch](changes/a-trial-lowered-the-highest-epoch.md)
+- [A takedown that had followed new columns was lost at a rename](changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md)
 - [Advice led to a job without its takedowns](changes/advice-led-to-a-job-without-its-takedowns.md)
 
 ## Masters and the job record

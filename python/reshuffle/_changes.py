@@ -35,7 +35,7 @@ class Addition(NamedTuple):
     samples: int
     epoch: int
     digest: int
-    # Its slot, which keys its order: how many sources and samples had been added before it, here or in the trunk.
+    # Its slot, which keys its order: the sources and samples that were added before it, here or in the trunk.
     sources_before: int
     samples_before: int
 
