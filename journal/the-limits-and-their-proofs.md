@@ -21,17 +21,11 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | Every master's record and a worker's disk go back | The same. | `a_worker_that_was_put_back_while_the_ledgers_were_lost_serves_no_earlier_slice` | `no_fault_that_a_job_must_survive_forks_it` |
 | Replaced workers reach a master that has lost its record | [Two paused workers that wake](what-no-quorum-can-survive.md#replaced-workers-still-run-and-reach-a-master-with-no-record). | `test_replaced_workers_release_no_epoch_again_with_a_master_that_has_lost_its_record` | `test_replaced_workers_that_wake_are_no_majority_for_a_standby` |
 | A frozen command finishes a write as it wakes | [A short pause with no later launch](bugs/launches/a-cut-off-launch-overwrote-checkpoints.md). Its next instruction runs before any of ours, so only the checkpoints' store can fence it. | `test_with_etcd_an_earlier_launch_never_saves_after_its_successor` | `test_a_paused_command_that_is_woken_is_paused_again_at_once` |
-<<<<<<< HEAD
 | An addition changes epochs that could not be noted | [A job that never reached them](bugs/changes/an-addition-changed-epochs-that-were-not-noted.md). Nothing was written, and no store may stop an epoch. | `test_an_addition_changes_no_epoch_that_read_only_machines_reached_before_a_rollback` | `test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_addition` |
 | A row of which only the stored hash is known returns in another shard | [Another row of its length](one-test-for-the-same-sample.md#manifests-of-030), as far as any manifest shows. Only reading all such rows would tell. | `test_a_row_that_could_not_be_read_is_known_in_another_shard` | `test_a_row_of_a_manifest_of_0_3_0_stays_down_under_any_key` |
-=======
 | etcd and every folder are lost within one permit's term | [A job's first launch](one-claim-in-etcd.md#limits), which finds the same empty etcd and folders, and must not wait. | `test_new_machines_wait_for_a_launch_that_etcd_has_just_forgotten` | `test_a_launch_waits_for_the_one_that_its_folders_remember_though_etcd_is_empty` |
 | An earlier launch is the first to reach an etcd that was wiped | [The only launch, after the same outage](one-claim-in-etcd.md#limits). | `test_an_earlier_launch_stays_paused_though_it_is_the_first_to_reach_an_empty_etcd` | `test_a_machine_that_cannot_reach_etcd_has_its_permit_from_the_leader_even_after_a_wipe` |
 | `run` and its keeper are killed together, and the next launch is elsewhere | [A machine that has lost power](bugs/launches/a-killed-run-left-processes.md). Nothing of ours is left to run there. | `test_what_a_killed_run_and_its_keeper_have_left_does_not_save_after_a_launch_elsewhere` | `test_the_next_launch_kills_what_is_left_after_run_and_its_keeper_were_killed` |
-| An addition changes epochs that could not be noted | [A job that never reached them](bugs/changes/an-addition-rewrote-released-epochs.md). Nothing was written, and no store may stop an epoch. | `test_an_addition_changes_no_epoch_that_other_machines_could_not_note` | `test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_addition` |
-| A few old rows among new ones are added again | [New rows that equal old ones by chance](how-an-addition-knows-the-jobs-samples.md). They are the same bytes. | `test_a_copy_that_looks_like_chance_does_not_come_twice` | `test_old_rows_that_were_shuffled_among_new_ones_are_asked_about` |
-| Configurations share a few rows | The same. The card's own reader repeats them too. | `test_configurations_that_share_a_few_rows_are_refused` | `test_configurations_that_share_rows_are_refused` |
->>>>>>> main
 | With no etcd, an earlier launch goes on beside one on new machines | [The only launch](what-a-launch-cannot-tell.md#an-earlier-launch-on-other-machines-with-no-etcd). The two share no node and no record. | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | `test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor` |
 | Damage leaves a sound record of 0.1.0 | [That record, undamaged](bugs/upgrades/damage-in-a-record-of-0-1-0.md). The format had no checksum. | `test_damage_that_leaves_a_sound_record_of_0_1_0_is_not_believed` | `test_a_flipped_bit_in_a_record_of_0_1_0_changes_no_slice` |
 
