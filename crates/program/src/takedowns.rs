@@ -249,6 +249,23 @@ impl Takedowns {
         ))
     }
 
+    /// Visits each other manifest than this one that has takedowns and is to be had, with their samples.
+    pub fn on_other_manifests(
+        &self,
+        whole: &Manifest,
+        mut visit: impl FnMut(&Manifest, &SampleSet) -> Result<(), CorpusError>,
+    ) -> Result<(), CorpusError> {
+        let all = self.all();
+        for digest in
+            HashSet::<_>::from_iter(all.iter().map(|it| it.made_on()).filter(|&it| it != whole.digest()))
+        {
+            if let Some(other) = open_by_digest(&self.home, digest)? {
+                visit(&other, &SampleSet::union(all.iter().filter_map(|it| it.samples_in(digest))))?;
+            }
+        }
+        Ok(())
+    }
+
     /// The samples of the `whole` manifest that have the bytes of one of these, and are not taken down.
     pub fn other_copies(&self, whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
         let copies = Takedown::copies_of(whole, samples)?;
@@ -277,6 +294,17 @@ impl Takedowns {
     /// Spares all who use this new manifest the search for the samples that were taken down from earlier ones.
     pub fn carry_over_to(&self, whole: &Manifest) -> Result<()> {
         note_all(&self.all(), whole, &self.home)
+    }
+
+    /// Repeats on this new manifest the takedowns of rows that it reads as other bytes, so that later ones know those too.
+    pub fn mark_new_bytes(&mut self, whole: &Manifest) -> Result<()> {
+        let found =
+            Vec::from_iter(find_all(&self.all(), whole, &self.home)?.into_iter().map(|it| it.samples));
+        let unmarked = Takedown::unmarked_among(&self.all(), whole, &SampleSet::union(&found))?;
+        if !unmarked.is_empty() {
+            self.add(whole, &unmarked)?;
+        }
+        Ok(())
     }
 
     /// Lets checks of the corpus allow for the takedowns, as far as those can be read.
