@@ -93,7 +93,7 @@ def test_a_job_moves_only_with_its_takedowns(keys_in, refusal_of, store, samples
     copy, denials = shutil.copy(path, path.with_name("copy")), iter([(403, b"")] * 10)
     store.interfere = lambda _request: next(denials, None)
     line = refusal_of("--manifest", copy, "--moved-from", url)
-    assert f"are taken down from {url}" in line or f"{url}, whose takedowns cannot be read" in line
+    assert f"are taken down from {url}" in line or f"{url}, whose takedowns or changes cannot be read" in line
     shutil.copy(f"{path}.takedown-1", f"{copy}.takedown-1")
     assert keys_in(1, "--manifest", copy, "--moved-from", url) == set(list(samples)[2:])
 

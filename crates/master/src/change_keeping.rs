@@ -189,7 +189,7 @@ impl Master {
     }
 
     /// An unnamed job that is about to be named still has its changes under no name.
-    fn recorded_name(&self) -> Option<&JobName> {
+    pub(crate) fn recorded_name(&self) -> Option<&JobName> {
         self.council.current().map_or(self.council.job_name(), |record| record.payload.name.as_ref())
     }
 }

@@ -1,7 +1,8 @@
 //! Where the job's manifest is, beside which its changes and takedowns lie. That is the `home` in the job's record.
 //!
 //! A master that is started by hand with no `--manifest` goes by the record. Any other line that differs from it puts no
-//! ballot until a look has shown that it names the same place, or that `--moved-from` declares a move which loses no takedown.
+//! ballot until a look has shown that it names the same place, or that `--moved-from` declares a move which leaves nothing
+//! behind. Where no record names a place, as on machines that are all new, the job leaves the one that the flag names.
 
 use reshuffle_wire::{control::RunId, record::Decisions};
 
@@ -11,6 +12,8 @@ use crate::{Master, Saved};
 pub struct Home {
     /// `run` or `up` has started this master. New machines get the same line, so it must name the place.
     is_supervised: bool,
+    /// `--moved-from`
+    declared: Option<String>,
     /// The place of this run, if its record is from a release that kept that only in the logbook.
     from_the_logbook: Option<(RunId, String)>,
     /// This master has moved the job, or has found a record that had no home or no release.
@@ -35,6 +38,11 @@ impl Master {
         self.home.is_supervised = true;
     }
 
+    /// Gives the place of `--moved-from`.
+    pub fn note_a_declared_move(&mut self, from: String) {
+        self.home.declared = Some(from);
+    }
+
     /// Whether no earlier master need have noted an epoch at the job's home.
     pub fn may_be_first_at_home(&self) -> bool {
         self.home.is_supervised || self.home.has_no_past
@@ -55,9 +63,12 @@ impl Master {
         record.payload.home.as_ref().or(noted.map(|it| &it.1)).map(String::as_str)
     }
 
-    /// The record's place, if this master was given another, or under `run` and `up` none.
+    /// The job's former place, if this master was given another, or under `run` and `up` none.
     pub(crate) fn home_to_leave(&self) -> Option<&str> {
-        self.recorded_home().filter(|&home| self.place_of_the_manifest() != Some(home))
+        // A record with no home, for a line with no `--manifest`, is of a job that has left already.
+        let has_yet_to_move = self.council.latest().is_none() || self.given_place().is_some();
+        let declared = self.home.declared.as_deref().filter(|_| has_yet_to_move);
+        self.recorded_home().or(declared).filter(|&home| self.place_of_the_manifest() != Some(home))
     }
 
     pub(crate) fn with_home(&mut self, decided: Decisions) -> Decisions {

@@ -73,7 +73,7 @@ pub use self::{
     logbook::{Logbook, Saved},
     seals::Sealer,
     standby::Standby,
-    takedown_watch::{LEASE, Look, LookFailure, needs_readers},
+    takedown_watch::{Departure, LEASE, Look, LookFailure, needs_readers},
 };
 
 /// Deciding takes time in proportion to the workers, and so does the pause before the next time. So its share of a

@@ -12,6 +12,7 @@ use reshuffle_plan::{
     JobSpec, Portion,
     grid::{Addition, SampleSet, TakenDrops},
 };
+use reshuffle_wire::record::JobName;
 
 use crate::{Master, wording::clipped};
 
@@ -30,8 +31,8 @@ const MOST_LOOKS_AT_ONCE: usize = 16;
 pub struct Look {
     /// The manifest beside which they lie. Absent if the job would have none from now on.
     pub place: Option<String>,
-    /// The record's place, if it is another. The look is good only if the job may go from there to `place`.
-    pub leaves: Option<String>,
+    /// The look is good only if the job may go from there to `place`.
+    pub leaves: Option<Departure>,
     /// The manifest that the user has given, if that place has only a copy. The shell fills it in.
     pub original: Option<String>,
     /// The digest of the job's manifest or view.
@@ -46,6 +47,15 @@ pub struct Look {
     questions: u64,
     /// Likewise, as [`TakedownWatch::asks`] counts.
     asks: u64,
+}
+
+/// A job's former place, and the job whose change files may lie there.
+#[derive(Clone)]
+pub struct Departure {
+    pub home: String,
+    pub name: Option<JobName>,
+    /// With every change that the master knows of.
+    pub spec: JobSpec,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -124,7 +134,11 @@ impl Master {
         }
         let look = Look {
             place: place.map(String::from),
-            leaves: self.home_to_leave().map(String::from),
+            leaves: self.home_to_leave().zip(self.known_settings()).map(|(home, spec)| Departure {
+                home: home.into(),
+                name: self.recorded_name().cloned(),
+                spec: spec.clone(),
+            }),
             original: None,
             corpus,
             additions: self.known_additions(),
@@ -180,15 +194,25 @@ impl Master {
         self.place_of_the_manifest().or(self.home_to_leave())
     }
 
-    /// The additions of the record, and any that it is about to take in.
+    /// With the changes of the record, and any that it is about to take in.
+    fn known_settings(&self) -> Option<&JobSpec> {
+        self.council.complete_settings().or(self.spec())
+    }
+
     fn known_additions(&self) -> Vec<(String, Addition)> {
-        self.council.complete_settings().or(self.spec()).map(JobSpec::named_additions).unwrap_or_default()
+        self.known_settings().map(JobSpec::named_additions).unwrap_or_default()
+    }
+
+    fn is_the_jobs(&self, departure: &Departure) -> bool {
+        self.home_to_leave() == Some(&departure.home)
+            && self.recorded_name() == departure.name.as_ref()
+            && self.spec().is_some_and(|it| it.is_same_job(&departure.spec))
     }
 
     /// The master may have learnt of a later record since the look began.
     fn is_for_the_job(&self, look: &Look) -> bool {
         self.place_of_the_manifest() == look.place.as_deref()
-            && self.home_to_leave().is_none_or(|home| look.leaves.as_deref() == Some(home))
+            && (self.home_to_leave().is_none() || look.leaves.as_ref().is_some_and(|it| self.is_the_jobs(it)))
             && self.spec().is_some_and(|it| it.corpus == look.corpus)
             && self.known_additions() == look.additions
     }
@@ -199,7 +223,7 @@ impl Master {
 
     fn look_failure(&self) -> Option<&LookFailure> {
         let (look, failure) = self.watch.failure.as_ref()?;
-        (self.is_for_the_job(look) && look.leaves.as_deref() == self.home_to_leave()).then_some(failure)
+        (self.is_for_the_job(look) && look.leaves.is_some() == self.home_to_leave().is_some()).then_some(failure)
     }
 
     /// Why no look tells whether there is a new takedown, if none does.

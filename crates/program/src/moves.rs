@@ -5,9 +5,16 @@
 
 use std::ffi::OsString;
 
-use reshuffle_corpus::CorpusError;
+use reshuffle_corpus::{CorpusError, Patience};
+use reshuffle_master::Departure;
+use reshuffle_plan::{JobSpec, grid::TakenDrops};
+use reshuffle_wire::status::CorpusPaths;
 
-use crate::pinning::ManifestPlace;
+use crate::{
+    change_files::{ChangeFiles, Series},
+    kept_changes::{copy_mark_of, filed_as, is_or_was_a_copy},
+    pinning::ManifestPlace,
+};
 
 /// Why a line with this `--manifest` and `--moved-from` is not for the job that has its manifest at `home`.
 pub fn objection_to_line(
@@ -25,6 +32,58 @@ pub fn objection_to_line(
         "this job keeps its takedowns and changes beside {home}, and the line has {given}; give --manifest {home}. If \
          that has moved, with the files beside it, give its new place and --moved-from {home}"
     )))
+}
+
+/// What the change files beside one manifest have of a job that moves.
+pub struct ChangesOfJob<'a> {
+    files: Series,
+    job: &'a Departure,
+}
+
+impl<'a> ChangesOfJob<'a> {
+    /// Reads nothing yet.
+    pub fn beside(manifest: &ManifestPlace, job: &'a Departure) -> Self {
+        Self { files: Series::beside(vec![manifest.clone()], Patience::Reports), job }
+    }
+
+    pub fn catch_up(&mut self) -> Result<(), CorpusError> {
+        if self.job.spec.grid.is_some() { self.files.catch_up() } else { Ok(()) }
+    }
+
+    /// Whether they have a change that the job would lack at the new `place`, which has these `takedowns`.
+    ///
+    /// A move is also how a job parts from a twin that has added other samples, and a former copy of `up`'s folder from
+    /// its original. So their additions, and what they have dropped since, are not the job's.
+    pub fn go_beyond(
+        &self,
+        place: Option<&ManifestPlace>,
+        takedowns: &TakenDrops,
+        paths: &CorpusPaths,
+    ) -> Result<bool, CorpusError> {
+        let mut ours = self.job.spec.clone();
+        if let Some(place) = place.filter(|_| self.changes().next().is_some()) {
+            let mut new = Self::beside(place, self.job);
+            new.catch_up()?;
+            ours = new.changes().fold(ours, |all, more| all.with_changes_of(more, 0));
+        }
+        let down = takedowns.in_job(&ours);
+        let ours = ours.with_takedowns(&down, 0);
+        let was_a_copy = is_or_was_a_copy(paths) && copy_mark_of(paths).is_none();
+        let is_anothers = |it: &JobSpec| {
+            ours.has_other_additions_than(it)
+                || was_a_copy && ours.additions_shared_with(it) < it.additions().len()
+        };
+        Ok(self.changes().any(|it| !is_anothers(it) && ours.lacks_a_change_of(it)))
+    }
+
+    /// Under any scheme, since machines that are all new take that from these files.
+    fn changes(&self) -> impl Iterator<Item = &JobSpec> {
+        let Departure { name, spec, .. } = self.job;
+        let entries = self.files.iter().flat_map(ChangeFiles::entries).map(|it| it.1);
+        let named = entries.filter(|it| filed_as(it.job.as_ref()) == filed_as(name.as_ref()));
+        let is_the_job = |it: &&JobSpec| JobSpec { scheme: it.scheme, ..spec.clone() }.is_same_job(it);
+        named.map(|it| &it.settings).filter(is_the_job)
+    }
 }
 
 /// The same for all names that lead to one file, which need not exist.

@@ -247,7 +247,7 @@ impl MasterNode {
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
         let keeper = ChangeKeeper::start(config.corpus.clone());
         let waker = network.waker();
-        let moving = Move::new(self.moved_from.clone());
+        let moving = Move::new(self.moved_from.clone(), config.corpus.clone());
         let looks = TakedownLooks::new(config.corpus.manifest.clone(), moving, move || _ = waker.wake());
         let ledger = Box::new(LedgerThread::start(storage, network.waker()));
         let mut master = match Master::new(config, Some(found), ledger, network.now()) {
@@ -260,6 +260,9 @@ impl MasterNode {
         }
         if self.is_supervised {
             master.note_supervision();
+        }
+        if let Some(place) = &self.moved_from {
+            master.note_a_declared_move(place.to_string());
         }
         if let Some(record) = recalled {
             master.recall(network.now(), record);

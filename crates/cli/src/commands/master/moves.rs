@@ -1,11 +1,12 @@
-//! Whether a job may go from the place that its record names to this master's `--manifest`.
+//! Whether a job may go from its former place to this master's `--manifest`.
 
 use std::{sync::Mutex, time::Instant};
 
 use anyhow::{Result, bail};
-use reshuffle_master::{LEASE, LookFailure, Saved};
+use reshuffle_master::{Departure, LEASE, LookFailure, Saved};
 use reshuffle_plan::grid::TakenDrops;
-use reshuffle_program::{moves::objection_to_line, pinning::ManifestPlace, takedowns::Takedowns};
+use reshuffle_program::{moves::{ChangesOfJob, objection_to_line}, pinning::ManifestPlace, takedowns::Takedowns};
+use reshuffle_wire::status::CorpusPaths;
 
 use super::takedown_looks::{Outcome, failure_of, locked};
 
@@ -26,16 +27,17 @@ pub fn rule_out_two_places(saved: &Saved) -> Result<()> {
 
 pub struct Move {
     moved_from: Option<ManifestPlace>,
+    paths: CorpusPaths,
     /// Since when the former place has been asked in vain.
     asked_since: Mutex<Option<Instant>>,
 }
 
 impl Move {
-    pub fn new(moved_from: Option<ManifestPlace>) -> Self {
-        Self { moved_from, asked_since: Mutex::default() }
+    pub fn new(moved_from: Option<ManifestPlace>, paths: CorpusPaths) -> Self {
+        Self { moved_from, paths, asked_since: Mutex::default() }
     }
 
-    /// Fails unless the line leads from the record's `home` to this `place`, or to none.
+    /// Fails unless the line leads from the job's `home` to this `place`, or to none.
     pub fn check_the_line(
         &self,
         home: &ManifestPlace,
@@ -46,23 +48,27 @@ impl Move {
         objection.map_or(Ok(()), |line| Err(LookFailure::Refused(line)))
     }
 
-    /// Fails unless all that is down at `home` is among `ours`, which are down at the new place. A home that fails is
-    /// tried for the lease, and then counts as gone.
-    pub fn check_the_takedowns(
+    /// Fails unless the job, at the new `place` with these `drops`, has all takedowns and changes that it would have at
+    /// `home`. A home that fails is tried for the lease, and then counts as gone.
+    pub fn check_nothing_stays(
         &self,
         home: &ManifestPlace,
-        ours: &TakenDrops,
+        place: Option<&ManifestPlace>,
+        job: &Departure,
+        drops: &TakenDrops,
         drops_of: impl FnOnce(&Takedowns) -> Outcome,
     ) -> Result<(), LookFailure> {
         if locked(&self.asked_since).get_or_insert_with(Instant::now).elapsed() >= LEASE {
             tracing::warn!(
-                "{home} does not answer, so nothing has checked that its takedowns have moved too"
+                "{home} does not answer, so nothing has checked that its takedowns and changes have moved too"
             );
             return Ok(());
         }
-        let mut former = Takedowns::beside(home);
-        let failure = former.catch_up().err().filter(|_| !home.is_shown_absent()).map(|it| failure_of(&it));
-        let verdict = match failure {
+        let (mut takedowns, mut changes) = (Takedowns::beside(home), ChangesOfJob::beside(home, job));
+        // What lies beside a manifest that is gone is read all the same.
+        let outcomes = [takedowns.catch_up(), changes.catch_up()];
+        let failure = outcomes.into_iter().find_map(Result::err).filter(|_| !home.is_shown_absent());
+        let verdict = match failure.map(|it| failure_of(&it)) {
             None => Ok(()),
             Some(LookFailure::Unreachable(cause)) => Err(LookFailure::Unreachable(format!(
                 "the job first asks its former place, for up to {} s: {cause}",
@@ -70,21 +76,24 @@ impl Move {
             ))),
             Some(LookFailure::Unusable(cause) | LookFailure::Refused(cause)) => {
                 Err(LookFailure::Refused(format!(
-                    "this job had --manifest {home}, whose takedowns cannot be read: {cause}. If all of them have moved, \
-                 delete {home} too"
+                    "this job had --manifest {home}, whose takedowns or changes cannot be read: {cause}. If all of \
+                     them have moved, delete {home} too"
                 )))
             }
         };
-        if !matches!(verdict, Err(LookFailure::Unreachable(_))) {
-            *locked(&self.asked_since) = None;
-        }
-        if !former.is_empty() && !ours.has_all_of(&drops_of(&former)?) {
-            *locked(&self.asked_since) = None;
-            return Err(LookFailure::Refused(format!(
-                "samples of this job are taken down from {home}, and this line would not heed that; give --manifest \
-                 {home} or, if the manifest has moved, bring the files beside it along"
-            )));
-        }
-        verdict
+        // Only a look that has waited for nothing but the former place goes on counting.
+        let asked_since = locked(&self.asked_since).take();
+        let left = if !takedowns.is_empty() && !drops.has_all_of(&drops_of(&takedowns)?) {
+            format!("samples of this job are taken down from {home}")
+        } else if changes.go_beyond(place, drops, &self.paths).map_err(|it| failure_of(&it))? {
+            format!("this job has added or dropped samples beside {home}")
+        } else {
+            *locked(&self.asked_since) = asked_since.filter(|_| matches!(verdict, Err(LookFailure::Unreachable(_))));
+            return verdict;
+        };
+        Err(LookFailure::Refused(format!(
+            "{left}, and this line would not heed that; give --manifest {home} or, if the manifest has moved, bring the \
+             files beside it along"
+        )))
     }
 }

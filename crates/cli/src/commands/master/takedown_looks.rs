@@ -73,16 +73,17 @@ impl TakedownLooks {
 
 impl Shared {
     fn look(&self, look: &mut Look) -> Outcome {
-        let parse = |place: &Option<String>| {
-            let unusable = |it| LookFailure::Unusable(format!("{it} is no path or URL; give --manifest"));
-            place.as_ref().map(|it| ManifestPlace::recorded_as(it).ok_or_else(|| unusable(it))).transpose()
+        let parse = |place: &String| {
+            let unusable = || LookFailure::Unusable(format!("{place} is no path or URL; give --manifest"));
+            ManifestPlace::recorded_as(place).ok_or_else(unusable)
         };
-        let (place, home) = (parse(&look.place)?, parse(&look.leaves)?);
+        let place = look.place.as_ref().map(parse).transpose()?;
+        let home = look.leaves.as_ref().map(|it| parse(&it.home)).transpose()?;
         home.iter().try_for_each(|home| self.moving.check_the_line(home, place.as_ref()))?;
         let drops = place.as_ref().map(|place| self.read(place, look)).transpose()?.unwrap_or_default();
-        if let Some(home) = &home {
+        if let Some((home, job)) = home.as_ref().zip(look.leaves.as_ref()) {
             let drops_of = |former: &Takedowns| self.drops(former, place.as_ref().unwrap_or(home), look);
-            self.moving.check_the_takedowns(home, &drops, drops_of)?;
+            self.moving.check_nothing_stays(home, place.as_ref(), job, &drops, drops_of)?;
         }
         Ok(drops)
     }
