@@ -238,6 +238,24 @@ def test_an_unnamed_job_on_new_disks_is_named_from_its_record_in_etcd(nodes, etc
     assert [nodes.status()[it] for it in ("job", "run", "members")] == ["a", run, ["w0"]]
 
 
+def test_a_master_exits_if_etcd_has_several_unnamed_jobs_that_it_may_mean(nodes, etcd, tmp_path):
+    runs = {}
+    for name in "a" * 32, "b" * 32:
+        nodes.begin_unnamed("--etcd", etcd.url, "--etcd-job", name)
+        nodes.epoch(0)
+        runs[name] = nodes.status()["run"]
+        nodes.stop("s0")
+        nodes.stop("m0", *WORKERS, wiped=True)
+    line = ["--job", "a", "--corpus", "corpus", "--etcd", etcd.url]
+    nodes.master(*line)
+    assert nodes.processes["m0"].exit_code() == 2
+    nodes.await_log("m0", f"--etcd-job ({' or '.join(runs)})")
+    nodes.master(*line, "--etcd-job", name)
+    nodes.followers("--job", "a")
+    wait_until(lambda: nodes.command("init").returncode == 0 and nodes.status()["leads"], "the job is named")
+    assert nodes.status()["run"] == runs[name]
+
+
 def test_a_new_name_takes_no_record_from_an_unnamed_job_that_runs(nodes, etcd, tmp_path):
     nodes.begin_unnamed("--etcd", etcd.url)
     nodes.epoch(0)

@@ -9,8 +9,7 @@ from manifest_lives import NEVER_STRUCK, Breach, Fault, Line, Plan, Request, beg
 from open_bugs import bug_shows
 
 
-# Seed 3 meets the bug of the forgotten manifest, which has its own test below.
-@pytest.mark.parametrize("seed", [0, 1, 2, *range(4, 12)])
+@pytest.mark.parametrize("seed", range(12))
 def test_a_life_misses_no_takedown_or_drop(tmp_path, seed):
     live(draw(seed), tmp_path)
 
@@ -51,8 +50,7 @@ def test_a_move_on_new_machines_leaves_no_takedown_behind(user):
     user.launch(Line("job", old.name), user.new_disks())
     copy = user.places.copy(old)
     user.take_down(old.name, first_row(user))
-    with bug_shows(Breach, saying="a takedown was missed"):
-        user.launch(Line("job", copy.name, moved_from=old.name), user.new_disks())
+    user.launch(Line("job", copy.name, moved_from=old.name), user.new_disks())
 
 
 def test_a_move_leaves_no_drop_of_other_machines_behind(user):
@@ -61,8 +59,7 @@ def test_a_move_leaves_no_drop_of_other_machines_behind(user):
     copy = user.places.copy(old)
     user.launch(Line("job", old.name), user.new_disks())
     user.drop(user.running["job"], first_row(user))
-    with bug_shows(Breach, saying="a drop was missed"):
-        user.launch(Line("job", copy.name, moved_from=old.name), first_disks)
+    user.launch(Line("job", copy.name, moved_from=old.name), first_disks)
 
 
 def test_no_advice_parts_a_job_with_a_forgotten_manifest_from_its_takedowns(user):
@@ -74,8 +71,7 @@ def test_no_advice_parts_a_job_with_a_forgotten_manifest_from_its_takedowns(user
         user.stop("job")
         user.rng = Random(seed)
         user.corpus.put(replace(user.corpus.in_order()[0], edition=seed + 1))
-        with bug_shows(Breach, saying="a takedown was missed"):
-            user.launch(Line("job", manifest=None), disks)
+        user.launch(Line("job", manifest=None), disks)
 
 
 def test_a_view_that_was_made_through_a_link_is_at_its_target(user):

@@ -9,8 +9,9 @@ from contextlib import closing
 
 import pytest
 
-from cluster import Nodes, wait_until
+from cluster import Cluster, Nodes, wait_until
 from launches import assert_refused_by_all, train
+from open_bugs import bug_shows
 from recipes import TRAINER, command, launch
 from stored_changes import job_in
 from stored_state import EPOCH, MACHINES, keys_on, moved_from, unpack
@@ -107,6 +108,51 @@ def test_takedowns_that_a_manifest_has_left_behind_stop_its_move(
     assert "bring the files beside it along" in refusal_of("--manifest", alone, "--moved-from", path)
 
 
+def test_new_machines_move_only_with_the_takedowns(tmp_path, keys_in, refusal_of, store, samples, path, take_down):
+    keys_in(0, "--manifest", path)
+    new = shutil.copytree(store.root, tmp_path / "new") / "job"
+    take_down(path, list(samples)[:2])
+    shutil.rmtree(tmp_path / "m0")
+    line = ["--manifest", new, "--moved-from", path]
+    assert f"are taken down from {path}" in refusal_of(*line)
+    shutil.copytree(store.root, new.parent, dirs_exist_ok=True)
+    assert keys_in(1, *line) == set(list(samples)[2:])
+
+
+@pytest.mark.parametrize("has_the_record", [False, True])
+def test_a_job_moves_only_with_the_drops_that_other_machines_have_made(
+    tmp_path, flags, keys_in, refusal_of, store, samples, path, has_the_record
+):
+    if has_the_record:
+        keys_in(0, "--manifest", path)
+    new = shutil.copytree(store.root, tmp_path / "new") / "job"
+    (tmp_path / "keys").write_text(next(iter(samples)))
+    drop = ["reshuffle", "corpus", tmp_path / "other/ours", "drop", "--keys", tmp_path / "keys"]
+    trainer = "import reshuffle, subprocess, sys; reshuffle.connect().epoch(1); subprocess.check_call(sys.argv[1:])"
+    other = [*flags, "--manifest", path, "--dir", tmp_path / "other"]
+    command("run", *other, "--", sys.executable, "-c", trainer, *drop).check_returncode()
+    line = ["--manifest", new, "--moved-from", path]
+    assert f"has added or dropped samples beside {path}" in refusal_of(*line)
+    shutil.copytree(store.root, new.parent, dirs_exist_ok=True)
+    assert keys_in(2, *line) == set(list(samples)[1:])
+
+
+def test_a_forgotten_manifest_is_named_before_any_other_advice(keys_in, refusal_of, folder, samples, path):
+    keys_in(0, "--manifest", path)
+    other_settings = refusal_of("--seed", 99)
+    (folder / next(iter(samples))).write_text("rewritten")
+    for said in other_settings, refusal_of():
+        assert (f"give --manifest {path}" in said, "--new-job" in said) == (True, False), said
+
+
+def test_up_names_a_forgotten_manifest_before_any_other_advice(tmp_path, folder, samples, path):
+    with Cluster(folder, tmp_path / "up", 1, "--readers", 2, "--manifest", path) as job:
+        job.epoch(0)
+    (folder / next(iter(samples))).write_text("rewritten")
+    done = command("up", "--corpus", folder, "--dir", tmp_path / "up", "--workers", 1, "--readers", 2)
+    assert (done.returncode, f"give --manifest {path}" in done.stderr) == (2, True), done.stderr
+
+
 @pytest.mark.slow
 def test_a_job_moves_from_a_store_that_is_gone(keys_in, store, samples, path, url):
     keys_in(0, "--manifest", url)
@@ -196,6 +242,21 @@ def test_a_stored_job_that_is_unpacked_elsewhere_opens_by_the_step_that_the_erro
     for flags in step, []:
         with job_in(tmp_path, "up", *flags) as job:
             assert slices_of(job.epoch(EPOCH)) == slices
+
+
+def test_an_old_job_with_no_home_keeps_its_takedowns_though_its_masters_folder_is_new(tmp_path):
+    """Under 0.3.0 only that folder had the place."""
+    key = next(it for it in unpack("0.3.0-changes", tmp_path)["w0"] if it.startswith("class"))
+    shutil.rmtree(tmp_path / "up/masters")
+    copy = shutil.copytree(tmp_path / "kept", tmp_path / "copy") / "job"
+    (tmp_path / "keys").write_text(key)
+    takedown = ["--manifest", tmp_path / "kept/job", "--keys", tmp_path / "keys", "--corpus", tmp_path / "corpus"]
+    command("takedown", *takedown).check_returncode()
+    flags = ["--job", "pinned", "--readers", 4, "--manifest", copy]
+    with Cluster(tmp_path / "corpus", tmp_path / "up", 2, *flags) as job:
+        slices = slices_of(job.epoch(EPOCH + 1))
+    with bug_shows():
+        assert not any(key in keys for keys in slices.values())
 
 
 def test_the_advice_for_other_samples_names_the_takedowns(

@@ -241,6 +241,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A master vouched for a record that lacked a takedown](changes/a-master-vouched-for-a-record-that-lacked-a-takedown.md)
 - [Epochs were released past a silent store](changes/epochs-were-released-past-a-silent-store.md)
 - [A job moved to another manifest by accident](changes/a-job-moved-to-another-manifest-by-accident.md)
+- [A declared move left a takedown or a drop behind](changes/a-declared-move-left-things-behind.md)
 - [A trial lowered a job's highest epoch](changes/a-trial-lowered-the-highest-epoch.md)
 - [Advice led to a job without its takedowns](changes/advice-led-to-a-job-without-its-takedowns.md)
 
@@ -527,6 +528,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Damage in a record of 0.1.0 was believed](upgrades/damage-in-a-record-of-0-1-0.md)
 - [Unsealed records stalled an upgrade, or new credentials](upgrades/unsealed-records-stalled-an-upgrade.md)
 - [An upgraded job left its manifest](upgrades/an-upgraded-job-left-its-manifest.md)
+- [Several unnamed jobs in etcd left a master waiting](upgrades/several-unnamed-jobs-left-a-master-waiting.md)
 - [An unnamed job lost its record in etcd](upgrades/an-unnamed-job-lost-its-record-in-etcd.md)
 - [An unnamed job with a drop could not replace its master](upgrades/an-unnamed-job-with-a-drop-could-not-replace-its-master.md)
 

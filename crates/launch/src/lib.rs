@@ -124,7 +124,8 @@ impl Launch {
         let (mut signals, mut recorded, mut has_begun, mut was_signalled) = (None, None, false, false);
         let (mut joined_at, mut is_being_named, mut is_dispensable) = (None, false, false);
         let (mut claimant, mut left_out) = (None, Vec::new());
-        let outcome = self.await_start(&mut meeting).and_then(|started| {
+        let started = self.await_start(&mut meeting).map_err(|it| self.naming_the_home_first(it));
+        let outcome = started.and_then(|started| {
             let Some((mut start, clearing, unkept)) = started else {
                 logging::notice("the launch has succeeded, and did not need this spare");
                 return Ok(0);

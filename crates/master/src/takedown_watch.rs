@@ -223,7 +223,8 @@ impl Master {
 
     fn look_failure(&self) -> Option<&LookFailure> {
         let (look, failure) = self.watch.failure.as_ref()?;
-        (self.is_for_the_job(look) && look.leaves.is_some() == self.home_to_leave().is_some()).then_some(failure)
+        (self.is_for_the_job(look) && look.leaves.is_some() == self.home_to_leave().is_some())
+            .then_some(failure)
     }
 
     /// Why no look tells whether there is a new takedown, if none does.

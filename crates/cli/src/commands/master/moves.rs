@@ -5,7 +5,11 @@ use std::{sync::Mutex, time::Instant};
 use anyhow::{Result, bail};
 use reshuffle_master::{Departure, LEASE, LookFailure, Saved};
 use reshuffle_plan::grid::TakenDrops;
-use reshuffle_program::{moves::{ChangesOfJob, objection_to_line}, pinning::ManifestPlace, takedowns::Takedowns};
+use reshuffle_program::{
+    moves::{ChangesOfJob, objection_to_line},
+    pinning::ManifestPlace,
+    takedowns::Takedowns,
+};
 use reshuffle_wire::status::CorpusPaths;
 
 use super::takedown_looks::{Outcome, failure_of, locked};
@@ -88,7 +92,8 @@ impl Move {
         } else if changes.go_beyond(place, drops, &self.paths).map_err(|it| failure_of(&it))? {
             format!("this job has added or dropped samples beside {home}")
         } else {
-            *locked(&self.asked_since) = asked_since.filter(|_| matches!(verdict, Err(LookFailure::Unreachable(_))));
+            *locked(&self.asked_since) =
+                asked_since.filter(|_| matches!(verdict, Err(LookFailure::Unreachable(_))));
             return verdict;
         };
         Err(LookFailure::Refused(format!(

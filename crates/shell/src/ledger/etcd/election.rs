@@ -91,8 +91,9 @@ impl Candidate {
         Self { former_job, ..self }
     }
 
-    /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another version, or one that
-    /// does not pass `check`. That may block, and is called before any claim, so a standby is refused early.
+    /// Waits for as long as it takes, etcd's outages included. Fails only on a record of another version, on several that
+    /// may be the job's, or on one that does not pass `check`.
+    /// That may block, and is called before any claim, so a standby is refused early.
     pub fn win(&mut self, check: Check) -> Result<Leadership, Exit> {
         // Members take turns to fail, so the last line alone would not keep an outage from filling the log.
         let mut logged = BTreeSet::<String>::new();
@@ -181,9 +182,16 @@ impl Candidate {
         let unnamed = own.holder.record().filter(|it| it.payload.name.is_none() && !is_whole(&saved));
         let former_job =
             self.former_job.as_ref().filter(|_| saved.holder.record().is_none() && unnamed.is_none());
-        let former_job =
-            former_job.map(|it| it.find(&self.etcd)).transpose().map_err(Failure::EtcdUnavailable)?.flatten();
-        if let Some(name) = former_job.or(unnamed.map(|it| Etcd::default_name(it.payload.spec.id()))) {
+        let mut names =
+            former_job.map_or(Ok(Vec::new()), |it| it.find(&self.etcd)).map_err(Failure::EtcdUnavailable)?;
+        if names.len() > 1 {
+            return Err(Failure::Fatal(Exit::Fatal(format!(
+                "etcd has several jobs with no name, this corpus and these settings; give the one to go on with as \
+                 --etcd-job ({}) or, for a new job, give its name as --etcd-job too",
+                names.join(" or ")
+            ))));
+        }
+        if let Some(name) = names.pop().or(unnamed.map(|it| Etcd::default_name(it.payload.spec.id()))) {
             let (_, former) = self.read_from(&self.etcd.of_job(&name))?;
             if let Some(former) = former.filter(is_whole) {
                 return Ok((stored, former));

@@ -21,9 +21,10 @@ pub enum FormerName {
 }
 
 impl FormerName {
-    pub(super) fn find(&self, etcd: &Etcd) -> Result<Option<String>, String> {
+    /// Each name that it may be.
+    pub(super) fn find(&self, etcd: &Etcd) -> Result<Vec<String>, String> {
         let (is_meant, mut running) = match self {
-            Self::Known(name) => return Ok(Some(name.clone())),
+            Self::Known(name) => return Ok(vec![name.clone()]),
             Self::OfUpgradedJob { is_meant, running } => (is_meant, running.borrow_mut()),
         };
         let (keys, mut found) = (etcd.keys_of_all_jobs()?, Vec::new());
@@ -43,14 +44,7 @@ impl FormerName {
                 found.push(name.to_owned());
             }
         }
-        if found.len() > 1 {
-            return Err(format!(
-                "it has several jobs with no name and this corpus; give the one to go on with as --etcd-job ({}) or, \
-                 for a new job, its --job",
-                found.join(" or ")
-            ));
-        }
-        Ok(found.pop())
+        Ok(found)
     }
 }
 
