@@ -91,12 +91,14 @@ def test_another_name_for_the_same_place_is_no_move(tmp_path, keys_in, samples, 
 def test_a_job_moves_only_with_its_takedowns(keys_in, refusal_of, store, samples, path, url, take_down):
     keys_in(0, "--manifest", url)
     take_down(url, list(samples)[:2])
-    copy, denials = shutil.copy(path, path.with_name("copy")), iter([(403, b"")] * 10)
-    store.interfere = lambda _request: next(denials, None)
-    line = refusal_of("--manifest", copy, "--moved-from", url)
-    assert f"are taken down from {url}" in line or f"{url}, whose takedowns or changes cannot be read" in line
+    copy, failures = shutil.copy(path, path.with_name("copy")), iter([(503, b"")] * 10)
+    line = ["--manifest", copy, "--moved-from", url]
+    store.interfere = lambda request: (403, b"") if request.path.endswith(".takedown-1") else None
+    assert f"{url}, whose takedowns or changes cannot be read" in refusal_of(*line)
+    store.interfere = lambda _request: next(failures, None)
+    assert f"are taken down from {url}" in refusal_of(*line)
     shutil.copy(f"{path}.takedown-1", f"{copy}.takedown-1")
-    assert keys_in(1, "--manifest", copy, "--moved-from", url) == set(list(samples)[2:])
+    assert keys_in(1, *line) == set(list(samples)[2:])
 
 
 def test_takedowns_that_a_manifest_has_left_behind_stop_its_move(
@@ -108,7 +110,9 @@ def test_takedowns_that_a_manifest_has_left_behind_stop_its_move(
     assert "bring the files beside it along" in refusal_of("--manifest", alone, "--moved-from", path)
 
 
-def test_new_machines_move_only_with_the_takedowns(tmp_path, keys_in, refusal_of, store, samples, path, take_down):
+def test_new_machines_move_only_with_the_takedowns(
+    tmp_path, keys_in, refusal_of, store, samples, path, take_down
+):
     keys_in(0, "--manifest", path)
     new = shutil.copytree(store.root, tmp_path / "new") / "job"
     take_down(path, list(samples)[:2])
@@ -128,7 +132,9 @@ def test_a_job_moves_only_with_the_drops_that_other_machines_have_made(
     new = shutil.copytree(store.root, tmp_path / "new") / "job"
     (tmp_path / "keys").write_text(next(iter(samples)))
     drop = ["reshuffle", "corpus", tmp_path / "other/ours", "drop", "--keys", tmp_path / "keys"]
-    trainer = "import reshuffle, subprocess, sys; reshuffle.connect().epoch(1); subprocess.check_call(sys.argv[1:])"
+    trainer = (
+        "import reshuffle, subprocess, sys; reshuffle.connect().epoch(1); subprocess.check_call(sys.argv[1:])"
+    )
     other = [*flags, "--manifest", path, "--dir", tmp_path / "other"]
     command("run", *other, "--", sys.executable, "-c", trainer, *drop).check_returncode()
     line = ["--manifest", new, "--moved-from", path]
@@ -250,7 +256,14 @@ def test_an_old_job_with_no_home_keeps_its_takedowns_though_its_masters_folder_i
     shutil.rmtree(tmp_path / "up/masters")
     copy = shutil.copytree(tmp_path / "kept", tmp_path / "copy") / "job"
     (tmp_path / "keys").write_text(key)
-    takedown = ["--manifest", tmp_path / "kept/job", "--keys", tmp_path / "keys", "--corpus", tmp_path / "corpus"]
+    takedown = [
+        "--manifest",
+        tmp_path / "kept/job",
+        "--keys",
+        tmp_path / "keys",
+        "--corpus",
+        tmp_path / "corpus",
+    ]
     command("takedown", *takedown).check_returncode()
     flags = ["--job", "pinned", "--readers", 4, "--manifest", copy]
     with Cluster(tmp_path / "corpus", tmp_path / "up", 2, *flags) as job:
