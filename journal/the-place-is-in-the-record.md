@@ -17,8 +17,8 @@ Nothing at either place can show a move. A stale copy has every file that the or
 - **Another name for the same file needs no flag,** and becomes the `home`. Otherwise a link that was once given could never be deleted. Its takedowns are still compared, since some lie beside the link.
 - **With no record, the flag names the former place.** At first only the record did, so new machines ignored the flag, though a move to another cluster is just that. They cannot know that the job has moved before, so they ask each time. A mark at the new place would spare them that, but it may be read-only.
 - **The job's change files count, too,** since other machines may have confirmed a drop there. They are compared by what they drop and add, with the record and the new place together. To take them in, and not refuse, would pass a twin's additions to a job that moves to part from it. The note of the highest epoch is not compared, or any copy that was made while the job ran would be refused.
-- **A forgotten `--manifest` is named before any other advice.** Under `run` that only replaces another refusal. One machine's record may be from before the job left its manifest, so it must not refuse a launch by itself.
-- **A former place that fails is tried for 30 s.** To go on at once would let one denied request move a job to a copy that lacks a takedown. To refuse would need a second flag for every bucket that is gone.
+- **A forgotten `--manifest` is named before any other advice.** That only replaces another refusal. One machine's record may be from before the job left its manifest, so it must not refuse a launch by itself.
+- **A former place that fails is tried for 30 s.** To go on at once would let one denied request move a job to a copy that lacks a takedown. To refuse would need a second flag for every bucket that is gone. One whose manifest still answers is not gone, so that move is refused.
 - **The flag alone leaves the job with no manifest.** We first made it require `--manifest`. But a job that was given one once, to recover, could then never be rid of it. A flag that was left in a line cannot do that by accident, since it names the place before the present one. No error advises it.
 - **Records of 0.3.0, and of 0.4.0 without readers, have no `home`.** The master takes it from its logbook. We meant to write it into the record as that is converted, but the record is sealed, and workers have copies under the same number. So the logbook now keeps the job's place, and never a line's, or one refused start would wipe it out.
 - **A master with no `--manifest` used to go by its logbook.** Under 0.5.0 that could be right and the record wrong, for a job without readers that was moved by hand. So one whose old folder has two places is refused until it names one.

@@ -336,7 +336,9 @@ def test_a_mixture_with_a_manifest_is_told_its_flags_and_outlasts_an_absent_sour
 
     pinned = ["--window", 16, "--manifest", "manifest"]
     assert launch(*pinned)[0] == 0
-    for slip in [["--window", 8], [*pinned, "--source", "z=synthetic:samples=9,size=99"]]:
+    code, said = launch("--window", 8)
+    assert (code, f"give --manifest {tmp_path}/manifest" in said, "--new-job" in said) == (2, True, False)
+    for slip in [["--window", 8, "--manifest", "manifest"], [*pinned, "--source", "z=synthetic:samples=9,size=99"]]:
         code, said = launch(*slip)
         assert (code, "--format t=tokens" in said, "delete it and run" in said) == (2, True, False)
     (tmp_path / "corpus").rename(tmp_path / "unmounted")

@@ -93,8 +93,6 @@ def test_a_job_moves_only_with_its_takedowns(keys_in, refusal_of, store, samples
     take_down(url, list(samples)[:2])
     copy, failures = shutil.copy(path, path.with_name("copy")), iter([(503, b"")] * 10)
     line = ["--manifest", copy, "--moved-from", url]
-    store.interfere = lambda request: (403, b"") if request.path.endswith(".takedown-1") else None
-    assert f"{url}, whose takedowns or changes cannot be read" in refusal_of(*line)
     store.interfere = lambda _request: next(failures, None)
     assert f"are taken down from {url}" in refusal_of(*line)
     shutil.copy(f"{path}.takedown-1", f"{copy}.takedown-1")
@@ -157,6 +155,17 @@ def test_up_names_a_forgotten_manifest_before_any_other_advice(tmp_path, folder,
     (folder / next(iter(samples))).write_text("rewritten")
     done = command("up", "--corpus", folder, "--dir", tmp_path / "up", "--workers", 1, "--readers", 2)
     assert (done.returncode, f"give --manifest {path}" in done.stderr) == (2, True), done.stderr
+
+
+@pytest.mark.slow
+def test_a_former_place_that_serves_its_manifest_is_not_gone(
+    keys_in, refusal_of, store, samples, path, url, take_down
+):
+    keys_in(0, "--manifest", url)
+    take_down(url, list(samples)[:2])
+    store.interfere = lambda request: request.path.endswith(".takedown-1") and (403, b"")
+    said = refusal_of("--manifest", shutil.copy(path, path.with_name("copy")), "--moved-from", url)
+    assert f"{url}, whose takedowns or changes cannot be read" in said
 
 
 @pytest.mark.slow

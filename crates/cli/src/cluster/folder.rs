@@ -207,8 +207,12 @@ impl RunFolder {
     }
 
     pub fn masters_records(&self) -> impl Iterator<Item = Decisions> {
+        Self::masters_records_in(&self.path)
+    }
+
+    pub fn masters_records_in(path: &Path) -> impl Iterator<Item = Decisions> {
         let record_in = |dir: PathBuf| Some(FileLedger::read(&dir).ok()??.holder.record()?.payload.clone());
-        Self::master_dirs(&self.path).into_iter().filter_map(record_in)
+        Self::master_dirs(path).into_iter().filter_map(record_in)
     }
 
     fn build_or_check(

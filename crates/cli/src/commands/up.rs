@@ -6,11 +6,12 @@ use reshuffle_program::{
     corpus::SelectionFlags,
     flags::{self, JobFlags, MovedFromFlag, NodeFlags},
     logging,
+    moves::objection_to_line,
     pinning::ManifestPlace,
     units::show_bytes,
 };
 
-use crate::cluster::{Cluster, GivenManifest};
+use crate::cluster::{Cluster, GivenManifest, RunFolder};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +35,16 @@ pub struct Args {
     job: JobFlags,
 }
 
+impl Args {
+    /// Names the job's `--manifest`, if the line has none. Other advice would lead to a job without its takedowns.
+    fn forgotten_manifest(&self) -> Option<String> {
+        let job = RunFolder::masters_records_in(&self.dir).next().filter(|_| self.manifest.is_none())?;
+        let is_meant = self.nodes.job_name.name().is_none_or(|it| job.name.as_ref() == Some(it));
+        let home = ManifestPlace::recorded_as(&job.home.filter(|_| is_meant)?)?;
+        objection_to_line(&home, None, self.moved_from.moved_from.as_ref()).ok()?
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     let corpus = args.selection.of(&args.selection.location(args.corpus.as_ref())?);
     let mut cluster = Cluster::start(
@@ -44,7 +55,8 @@ pub fn run(args: Args) -> Result<()> {
         &args.job,
         &args.nodes,
         Cluster::announce_when_blocked,
-    )?;
+    )
+    .map_err(|refusal| args.forgotten_manifest().map_or(refusal, anyhow::Error::msg))?;
     cluster.warn_of_small_disk(&args.job, &args.nodes);
     let (sizes, dir) = (cluster.manifest.sizes(), args.dir.display());
     logging::notice(&format!(

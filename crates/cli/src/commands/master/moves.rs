@@ -32,13 +32,20 @@ pub fn rule_out_two_places(saved: &Saved) -> Result<()> {
 pub struct Move {
     moved_from: Option<ManifestPlace>,
     paths: CorpusPaths,
-    /// Since when the former place has been asked in vain.
-    asked_since: Mutex<Option<Instant>>,
+    trying: Mutex<Option<Trying>>,
+}
+
+/// The former place has been asked in vain.
+#[derive(Clone)]
+struct Trying {
+    since: Instant,
+    /// Why the files beside its manifest could not be read, if that itself was found the last time.
+    withheld: Option<String>,
 }
 
 impl Move {
     pub fn new(moved_from: Option<ManifestPlace>, paths: CorpusPaths) -> Self {
-        Self { moved_from, paths, asked_since: Mutex::default() }
+        Self { moved_from, paths, trying: Mutex::default() }
     }
 
     /// Fails unless the line leads from the job's `home` to this `place`, or to none.
@@ -53,7 +60,7 @@ impl Move {
     }
 
     /// Fails unless the job, at the new `place` with these `drops`, has all takedowns and changes that it would have at
-    /// `home`. A home that fails is tried for the lease, and then counts as gone.
+    /// `home`. A home that fails is tried for the lease, and then counts as gone unless its manifest answers.
     pub fn check_nothing_stays(
         &self,
         home: &ManifestPlace,
@@ -62,7 +69,17 @@ impl Move {
         drops: &TakenDrops,
         drops_of: impl FnOnce(&Takedowns) -> Outcome,
     ) -> Result<(), LookFailure> {
-        if locked(&self.asked_since).get_or_insert_with(Instant::now).elapsed() >= LEASE {
+        let unreadable = |cause: &str| {
+            LookFailure::Refused(format!(
+                "this job had --manifest {home}, whose takedowns or changes cannot be read: {cause}. If all of them have \
+                 moved, delete {home} too"
+            ))
+        };
+        let Trying { since, withheld } = locked(&self.trying)
+            .get_or_insert_with(|| Trying { since: Instant::now(), withheld: None })
+            .clone();
+        if since.elapsed() >= LEASE {
+            withheld.map_or(Ok(()), |cause| Err(unreadable(&cause)))?;
             tracing::warn!(
                 "{home} does not answer, so nothing has checked that its takedowns and changes have moved too"
             );
@@ -70,30 +87,30 @@ impl Move {
         }
         let (mut takedowns, mut changes) = (Takedowns::beside(home), ChangesOfJob::beside(home, job));
         // What lies beside a manifest that is gone is read all the same.
-        let outcomes = [takedowns.catch_up(), changes.catch_up()];
-        let failure = outcomes.into_iter().find_map(Result::err).filter(|_| !home.is_shown_absent());
-        let verdict = match failure.map(|it| failure_of(&it)) {
-            None => Ok(()),
-            Some(LookFailure::Unreachable(cause)) => Err(LookFailure::Unreachable(format!(
-                "the job first asks its former place, for up to {} s: {cause}",
-                LEASE.as_secs()
-            ))),
-            Some(LookFailure::Unusable(cause) | LookFailure::Refused(cause)) => {
-                Err(LookFailure::Refused(format!(
-                    "this job had --manifest {home}, whose takedowns or changes cannot be read: {cause}. If all of \
-                     them have moved, delete {home} too"
-                )))
+        let failure = [takedowns.catch_up(), changes.catch_up()].into_iter().find_map(Result::err);
+        let failure = failure.map(|it| (failure_of(&it), home.exists().ok()));
+        let (verdict, trying) = match failure {
+            None | Some((_, Some(false))) => (Ok(()), None),
+            Some((LookFailure::Unreachable(cause), is_there)) => {
+                let line =
+                    format!("the job first asks its former place, for up to {} s: {cause}", LEASE.as_secs());
+                (
+                    Err(LookFailure::Unreachable(line)),
+                    Some(Trying { since, withheld: is_there.and(Some(cause)) }),
+                )
+            }
+            Some((LookFailure::Unusable(cause) | LookFailure::Refused(cause), _)) => {
+                (Err(unreadable(&cause)), None)
             }
         };
-        // Only a look that has waited for nothing but the former place goes on counting.
-        let asked_since = locked(&self.asked_since).take();
+        // Its time runs on only while nothing but the former place fails.
+        *locked(&self.trying) = None;
         let left = if !takedowns.is_empty() && !drops.has_all_of(&drops_of(&takedowns)?) {
             format!("samples of this job are taken down from {home}")
         } else if changes.go_beyond(place, drops, &self.paths).map_err(|it| failure_of(&it))? {
             format!("this job has added or dropped samples beside {home}")
         } else {
-            *locked(&self.asked_since) =
-                asked_since.filter(|_| matches!(verdict, Err(LookFailure::Unreachable(_))));
+            *locked(&self.trying) = trying;
             return verdict;
         };
         Err(LookFailure::Refused(format!(
