@@ -328,9 +328,9 @@ def test_a_mixture_with_a_manifest_is_told_its_flags_and_outlasts_an_absent_sour
     sources += ["--format", "t=tokens", "--token-bytes", 2]
     succeed("index", *sources, "--window", 16, "--manifest", tmp_path / "manifest")
 
-    def launch(*flags):
+    def launch(*flags, host="a"):
         machine = site.start(
-            "a", *NAMED, *sources, *flags, command=["true"], prefix=["env", "-uRESHUFFLE_CORPUS"]
+            host, *NAMED, *sources, *flags, command=["true"], prefix=["env", "-uRESHUFFLE_CORPUS"]
         )
         return machine.exit_code(), machine.log.read_text()
 
@@ -338,8 +338,9 @@ def test_a_mixture_with_a_manifest_is_told_its_flags_and_outlasts_an_absent_sour
     assert launch(*pinned)[0] == 0
     code, said = launch("--window", 8)
     assert (code, f"give --manifest {tmp_path}/manifest" in said, "--new-job" in said) == (2, True, False)
-    for slip in [["--window", 8, "--manifest", "manifest"], [*pinned, "--source", "z=synthetic:samples=9,size=99"]]:
-        code, said = launch(*slip)
+    assert launch("--window", 16, host="b")[0] == 0
+    for host, slip in [("b", ["--window", 8]), ("a", [*pinned, "--source", "z=synthetic:samples=9,size=99"])]:
+        code, said = launch(*slip, host=host)
         assert (code, "--format t=tokens" in said, "delete it and run" in said) == (2, True, False)
     (tmp_path / "corpus").rename(tmp_path / "unmounted")
     assert launch(*pinned)[0] == 0

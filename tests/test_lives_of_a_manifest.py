@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from manifest_lives import NEVER_STRUCK, Breach, Fault, Line, Plan, Request, begun, draw, live, short_life
+from manifest_lives import NEVER_STRUCK, Fault, Line, Plan, Request, begun, draw, live, short_life
 from open_bugs import bug_shows
 
 
