@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import shutil
+from contextlib import closing
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from typing import Any
@@ -11,7 +12,7 @@ from urllib.parse import urlsplit
 import pytest
 
 import reshuffle
-from cluster import output_of, wait_until, write_corpus
+from cluster import Nodes, output_of, wait_until, write_corpus
 from recipes import command, refusal
 from test_indexing_in_place import Listing, Samples, TakeDown, Up
 from test_takedown import listing, manifest, path, samples, store, take_down, url, visible  # noqa: F401
@@ -74,6 +75,38 @@ def test_a_running_job_keeps_to_its_manifest_when_its_link_moves_on(
     assert not [*other.parent.glob("job.takedown-*"), *other.parent.glob("job.change-*")]
     anew = up(1, "--job", "ours", "--manifest", path, "--readers", 2, corpus=folder)
     assert code != 0 or keys_of(anew, 0) == set(rest)
+
+
+def test_a_master_with_no_copy_of_the_manifest_notices_that_its_link_has_moved_on(
+    tmp_path: Path, folder: Path, samples: Samples, path: Path
+) -> None:
+    write_corpus(tmp_path / "other", 7, 300)
+    output_of("index", tmp_path / "other", "--manifest", tmp_path / "v2/job")
+    (link := tmp_path / "latest").symlink_to(path)
+    with closing(Nodes(tmp_path)) as nodes:
+        master = [
+            "--job",
+            "ours",
+            "--listen",
+            nodes.address,
+            "--dir",
+            "m0",
+            "--workers",
+            1,
+            "--transport",
+            "peers",
+        ]
+        corpus = ["--corpus", folder, "--manifest", link]
+        nodes.start("master", "m0", *master, *corpus, "--readers", 2)
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        nodes.epoch(0)
+        nodes.stop("m0", wiped=True)
+        link.unlink()
+        link.symlink_to(tmp_path / "v2/job")
+        nodes.start("master", "m0", *master)
+        nodes.await_log("m0", "not this job's manifest")
 
 
 def test_a_views_master_that_restarts_after_its_link_has_moved_on_misses_no_takedown(

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, ops::Deref};
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Patience, Stamp};
+use reshuffle_corpus::{CorpusError, Patience, Stamp};
 use reshuffle_plan::JobSpec;
 use reshuffle_wire::record::JobName;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -115,11 +115,9 @@ impl<E: Kind> Series<E> {
         confirmed.and(outcome)
     }
 
-    /// See [`Course::insist_on`]. It does nothing unless the file at `own` has the job's `digest`.
+    /// See [`Course::insist_on`].
     pub fn insist_on(&mut self, own: &str, digest: [u8; 32]) {
-        if let Some(own) = Manifest::open(own.as_ref()).ok().filter(|it| it.digest() == digest) {
-            self.course.insist_on(&own);
-        }
+        self.course.insist_on(own, digest);
     }
 
     /// Changes whenever [`Self::catch_up`] finds that the files hold something else.

@@ -7,7 +7,7 @@ use std::path;
 
 use reshuffle_corpus::{CorpusError, Manifest};
 
-use crate::{pinning::ManifestPlace, side_files::VIEW};
+use crate::pinning::ManifestPlace;
 
 pub struct Course {
     given: Vec<ManifestPlace>,
@@ -15,21 +15,22 @@ pub struct Course {
     last: Vec<ManifestPlace>,
     /// Those through which they did before.
     earlier: Vec<ManifestPlace>,
-    /// That of the job's manifest, or else of the first that was seen.
+    /// That of the job's manifest or view, or else of the first manifest that was seen.
     digest: Option<[u8; 32]>,
-    /// The extension and digest of the job's view, which may outlast the manifest that it was made of.
-    view: Option<(String, [u8; 32])>,
+    /// That of the manifest which the job's view was made of, if this machine can tell.
+    whole: Option<[u8; 32]>,
 }
 
 impl Course {
     pub fn of(given: Vec<ManifestPlace>) -> Self {
-        Self { given, last: Vec::new(), earlier: Vec::new(), digest: None, view: None }
+        Self { given, last: Vec::new(), earlier: Vec::new(), digest: None, whole: None }
     }
 
-    /// From now on it fails if links lead to a place that has never had this manifest or view.
-    pub fn insist_on(&mut self, own: &Manifest) {
-        self.digest = Some(own.whole().digest());
-        self.view = own.view_name().map(|name| (format!("{VIEW}{name}"), own.digest()));
+    /// From now on it fails if links lead to a place that has never had the manifest or view with this digest. This
+    /// machine may have that at `own`.
+    pub fn insist_on(&mut self, own: &str, digest: [u8; 32]) {
+        let own = Manifest::open(own.as_ref()).ok().filter(|it| it.digest() == digest);
+        (self.digest, self.whole) = (Some(digest), own.map(|it| it.whole().digest()));
     }
 
     /// The names that count now, with the manifest's own last. With them come those at which a manifest must be.
@@ -64,13 +65,13 @@ impl Course {
     fn has_had_ours(&self, home: &ManifestPlace) -> Result<bool, CorpusError> {
         let Some(ours) = self.digest else { return Ok(true) };
         let Some(found) = digest_at(home) else { return Ok(self.last.is_empty()) };
-        Ok(found == ours
-            || self
-                .view
-                .as_ref()
-                .is_some_and(|(name, digest)| digest_at(&home.beside(name)) == Some(*digest))
+        let whole = self.whole.unwrap_or(ours);
+        // A view may outlast the manifest that it was made of, and may lie beside a link.
+        let mut with_views = [home].into_iter().chain(self.whole.is_none().then_some(&self.given[0]));
+        Ok(found == whole
             || self.last.last().and_then(digest_at) == Some(found)
-            || home.set_aside_as(ours)?.exists()?)
+            || home.set_aside_as(whole)?.exists()?
+            || with_views.any(|it| it.find_beside(ours).is_some()))
     }
 }
 

@@ -8,6 +8,4 @@
 
 **Fix.** A job keeps every place that it has seen, by its real folder. It adds a new one only if that has its manifest, or has set it aside. A master that restarts after the link has moved on holds the job, and says why.
 
-**Still open:** a master that was started by hand with no `--corpus` has no copy of the manifest, and cannot tell. The record has the link's name, and not its target.
-
 **Test.** `test_a_running_job_keeps_to_its_manifest_when_its_link_moves_on` in `tests/test_side_files.py`.
