@@ -138,6 +138,21 @@ def test_a_row_whose_new_bytes_are_common_takes_no_other_down(folder: Path, take
         assert len(corpus) == 11
 
 
+def test_a_row_whose_new_bytes_are_common_stays_down_in_a_renamed_file(
+    folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(folder / "0.parquet", has_a_null=False)
+    save(folder / "1.parquet", has_a_null=False)
+    output_of(*index)
+    take_down(manifest, ["0.parquet#1"])
+    output_of(*index, "--columns", "year")
+    (folder / "0.parquet").rename(folder / "2.parquet")
+    output_of(*index, "--columns", "year")
+    with bug_shows():
+        assert "2.parquet#1" not in visible(folder, manifest, columns=["year"])
+
+
 def test_equal_files_of_other_partitions_keep_their_rows(folder: Path, take_down: TakeDown) -> None:
     manifest = folder.with_name("job")
     save(first := folder / "lang=de/0.parquet")
