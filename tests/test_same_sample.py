@@ -13,6 +13,7 @@ import pytest
 
 import reshuffle
 from cluster import Cluster, output_of, wait_until
+from open_bugs import bug_shows
 from recipes import command, refusal
 from test_added_copies import rows
 from test_corpus_lists import write
@@ -107,6 +108,51 @@ def test_an_earlier_view_has_a_hole_for_a_row_whose_type_has_changed(
     assert visible(folder, manifest, view="v") == {"0.parquet#1", "0.parquet#3"}
 
 
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_row_stays_down_by_the_bytes_that_other_columns_gave_it(
+    folder: Path, take_down: TakeDown, is_cut: bool
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(shard := folder / "0.parquet", has_a_null=False)
+    output_of(*index, "--columns", "text")
+    take_down(manifest, ["0.parquet#1"])
+    output_of(*index)
+    if is_cut:
+        pytest.importorskip("pandas").read_parquet(shard).drop(1).to_parquet(shard, index=False)
+    else:
+        shard = shard.rename(folder / "1.parquet")
+    output_of(*index)
+    assert visible(folder, manifest) == {f"{shard.name}#{it}" for it in ([0, 1, 2] if is_cut else [0, 2, 3])}
+
+
+def test_a_row_whose_new_bytes_are_common_takes_no_other_down(folder: Path, take_down: TakeDown) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(folder / "0.parquet", has_a_null=False)
+    save(folder / "1.parquet", has_a_null=False)
+    output_of(*index)
+    take_down(manifest, ["0.parquet#1"])
+    output_of(*index, "--columns", "year")
+    save(folder / "2.parquet", has_a_null=False)
+    output_of(*index, "--columns", "year")
+    with reshuffle.open(folder, manifest, columns=["year"]) as corpus:
+        assert len(corpus) == 11
+
+
+def test_a_row_whose_new_bytes_are_common_stays_down_in_a_renamed_file(
+    folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(folder / "0.parquet", has_a_null=False)
+    save(folder / "1.parquet", has_a_null=False)
+    output_of(*index)
+    take_down(manifest, ["0.parquet#1"])
+    output_of(*index, "--columns", "year")
+    (folder / "0.parquet").rename(folder / "2.parquet")
+    output_of(*index, "--columns", "year")
+    with bug_shows():
+        assert "2.parquet#1" not in visible(folder, manifest, columns=["year"])
+
+
 def test_equal_files_of_other_partitions_keep_their_rows(folder: Path, take_down: TakeDown) -> None:
     manifest = folder.with_name("job")
     save(first := folder / "lang=de/0.parquet")
@@ -166,3 +212,14 @@ def test_a_row_that_could_not_be_read_stops_jobs_when_its_file_returns_under_ano
     assert (done.returncode, '"renamed.jsonl#2"' in done.stderr) == (2, True)
     take_down(of_0_3_0, ["renamed.jsonl#2"])
     assert ids_in(folder, of_0_3_0) == [0, 1, *range(3, 16)]
+
+
+def test_a_row_that_could_not_be_read_is_known_in_another_shard(
+    folder: Path, of_0_3_0: Path, listing: Listing
+) -> None:
+    (folder / "x.jsonl").unlink()
+    output_of("takedown", "--manifest", of_0_3_0, "--keys", listing(["x.jsonl#2"]), "--corpus", folder)
+    write(folder, {"z.jsonl": rows([20, 2])})
+    output_of("index", folder, "--manifest", of_0_3_0)
+    with bug_shows():
+        assert 2 not in ids_in(folder, of_0_3_0)

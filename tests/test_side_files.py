@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import shutil
+from contextlib import closing
 from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from typing import Any
@@ -11,7 +12,7 @@ from urllib.parse import urlsplit
 import pytest
 
 import reshuffle
-from cluster import output_of, wait_until, write_corpus
+from cluster import Nodes, output_of, wait_until, write_corpus
 from recipes import command, refusal
 from test_indexing_in_place import Listing, Samples, TakeDown, Up
 from test_takedown import listing, manifest, path, samples, store, take_down, url, visible  # noqa: F401
@@ -42,6 +43,93 @@ def test_a_running_job_follows_its_link(
     (tmp_path / "next").replace(link)
     take_down(copy, [gone])
     assert keys_of(job, 1) == set(rest)
+
+
+@pytest.mark.parametrize("link", ["of the file", "of its folder"])
+def test_a_running_job_keeps_to_its_manifest_when_its_link_moves_on(
+    up: Up,
+    tmp_path: Path,
+    folder: Path,
+    samples: Samples,
+    path: Path,
+    listing: Listing,
+    take_down: TakeDown,
+    link: str,
+) -> None:
+    early, late, dropped, *rest = samples
+    write_corpus(tmp_path / "other", 7, 300)
+    output_of("index", tmp_path / "other", "--manifest", other := tmp_path / "v2/job")
+    for name, target in [("latest", path), ("next", other)]:
+        (tmp_path / name).symlink_to(target if link == "of the file" else target.parent)
+    take_down(path, [early])
+    given = tmp_path / ("latest" if link == "of the file" else "latest/job")
+    job = up(1, "--job", "ours", "--manifest", given, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    (tmp_path / "next").replace(tmp_path / "latest")
+    take_down(path, [late])
+    assert keys_of(job, 1) == {dropped, *rest}
+    code = command("corpus", job.run, "drop", "--keys", listing([dropped])).returncode
+    job.kill("m0")
+    job.restart("m0")
+    wait_until(lambda: "not this job's manifest" in job.log.read_text() + job.command("status"), "it says so")
+    assert not [*other.parent.glob("job.takedown-*"), *other.parent.glob("job.change-*")]
+    anew = up(1, "--job", "ours", "--manifest", path, "--readers", 2, corpus=folder)
+    assert code != 0 or keys_of(anew, 0) == set(rest)
+
+
+def test_a_master_with_no_copy_of_the_manifest_notices_that_its_link_has_moved_on(
+    tmp_path: Path, folder: Path, samples: Samples, path: Path
+) -> None:
+    write_corpus(tmp_path / "other", 7, 300)
+    output_of("index", tmp_path / "other", "--manifest", tmp_path / "v2/job")
+    (link := tmp_path / "latest").symlink_to(path)
+    with closing(Nodes(tmp_path)) as nodes:
+        master = [
+            "--job",
+            "ours",
+            "--listen",
+            nodes.address,
+            "--dir",
+            "m0",
+            "--workers",
+            1,
+            "--transport",
+            "peers",
+        ]
+        corpus = ["--corpus", folder, "--manifest", link]
+        nodes.start("master", "m0", *master, *corpus, "--readers", 2)
+        nodes.start("sender", "s0", "--master", nodes.address, *corpus)
+        nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
+        wait_until(lambda: nodes.command("init").returncode == 0, "the job is founded")
+        nodes.epoch(0)
+        nodes.stop("m0", wiped=True)
+        link.unlink()
+        link.symlink_to(tmp_path / "v2/job")
+        nodes.start("master", "m0", *master)
+        nodes.await_log("m0", "not this job's manifest")
+
+
+def test_a_views_master_that_restarts_after_its_link_has_moved_on_misses_no_takedown(
+    up: Up, tmp_path: Path, folder: Path, samples: Samples, path: Path, listing: Listing, take_down: TakeDown
+) -> None:
+    blocked, gone, *_ = samples
+    output_of("index", folder, "--manifest", path, "--block", listing([blocked]), "--view", "v")
+    write_corpus(tmp_path / "other", 7, 300)
+    output_of("index", tmp_path / "other", "--manifest", tmp_path / "v2/job")
+    (link := tmp_path / "latest").symlink_to(path)
+    job = up(1, "--manifest", link, "--view", "v", "--readers", 2, corpus=folder)
+    job.epoch(0)
+    job.kill("m0")
+    link.unlink()
+    link.symlink_to(tmp_path / "v2/job")
+    take_down(path, [gone])
+    job.restart("m0")
+    wait_until(lambda: "not this job's manifest" in job.log.read_text(), "the master says so")
+    with pytest.raises(reshuffle.Timeout):
+        job.connect("w0").epoch(1, 1)
+    link.unlink()
+    link.symlink_to(path)
+    assert keys_of(job, 1) == set(samples) - {blocked, gone}
 
 
 @pytest.mark.parametrize("missing", ["job.takedown-1", "job"])
