@@ -423,7 +423,11 @@ def test_a_master_with_no_corpus_confirms_a_drop_only_beside_the_jobs_manifest(
         else:
             keys_in(nodes, 1)
         done = drop(tmp_path, nodes.address, GONE, "--manifest", f"{server.url}/job")
-        assert (done.returncode == 0, (tmp_path / f"kept/{name}.change-1").exists()) == (name == "job",) * 2
+        written = [it.name for it in (tmp_path / "kept").glob("*.change-*")]
+        assert (done.returncode, written) == ((0, ["job.change-1"]) if name == "job" else (2, [])), (
+            done.stderr
+        )
+        assert (f"no master of {nodes.address} answers" in done.stderr) == (name == "copy")
 
 
 def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_path, pinned):
