@@ -176,6 +176,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [How an addition knows the job's own samples](how-an-addition-knows-the-jobs-samples.md)
 - [A bare mount point is a folder with no data](a-bare-mount-point-has-no-data.md)
 - [One flag waives every doubt, so that new checks can refuse](doubts-that-one-flag-waives.md)
+- [Denials in the checks of a corpus](denials-in-checks.md)
 - [When a file's times stand for its bytes](times-that-prove-nothing.md)
 - [Leaving out malformed JSONL lines](bad-rows.md)
 - [Reading without a job](reading-without-a-job.md)
@@ -184,6 +185,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Only `index` writes a manifest](only-index-writes-a-manifest.md)
 - [One door to the manifest's place](one-door-to-the-manifests-place.md)
 - [Takedowns](takedowns.md)
+- [One test for the same sample](one-test-for-the-same-sample.md)
 - [One gate for takedowns, with a lease](one-gate-with-a-lease.md)
 - [The manifest's place is in the record, and moves only when told](the-place-is-in-the-record.md)
 
@@ -225,6 +227,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Where two readings differ, raise](where-two-readings-differ.md)
 - [Bad samples](bad-samples.md)
 - [Mixes in a state](mixes-in-a-state.md)
+- [An added source keeps its slot](a-source-keeps-its-slot.md)
 - [Frameworks commit at their step](frameworks-commit-at-their-step.md)
 
 ## Security

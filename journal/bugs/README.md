@@ -99,6 +99,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A signal became a bad sample](trainers/a-signal-became-a-bad-sample.md)
 - [Virtual local ranks waited for ever](trainers/virtual-local-ranks.md)
 - [Three silent defaults](trainers/three-silent-defaults.md)
+- [What the rules for trainers bred](trainers/what-the-rules-for-trainers-bred.md)
 - [A shuffled resume raised `StopIteration`](trainers/a-shuffled-resume-raised-stopiteration.md)
 - [A count with no group served every rank](trainers/a-count-with-no-group.md)
 - [`seed_everything` missed the loader](trainers/seed-everything-missed-the-loader.md)
@@ -134,6 +135,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [The JAX guide miscounted its steps](trainers/the-jax-guide-miscounted-steps.md)
 - [The Trainer's schedule ran out](trainers/the-trainers-schedule-ran-out.md)
 - [Three leads in streams and layouts](trainers/three-leads-in-streams-and-layouts.md)
+- [A branch read an added source in another order](trainers/a-branch-read-an-added-source-in-another-order.md)
+- [A takedown of dropped samples voided checkpoints in a branch](trainers/a-takedown-of-dropped-samples-voided-checkpoints.md)
 - [Trainers with no process group guessed](trainers/trainers-with-no-group.md)
 
 ## Corpora and stores
@@ -186,6 +189,13 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Two overlapping runs of `index` lost the manifest that they replaced](corpus/overlapping-indexing-lost-a-manifest.md)
 - [The guide said that compression never changes slices](corpus/the-guide-on-gzipped-shards.md)
 - [The job's own files became samples](corpus/the-jobs-own-files-became-samples.md)
+- [A denial switched a check of the corpus off](corpus/a-denial-switched-a-check-off.md)
+- [A list whose lines ended in carriage returns gave only its first key](corpus/a-list-with-carriage-returns.md)
+- [A JSON array passed as one row and many bad ones](corpus/a-json-array-passed-as-one-row.md)
+- [A mixture's sources were never compared](corpus/sources-were-never-compared.md)
+- [Links and copies doubled samples, or leaked held-out ones](corpus/links-and-copies-doubled-samples.md)
+- [A saved dataset trained on its other splits](corpus/a-saved-dataset-trained-on-its-other-splits.md)
+- [The advice to exclude a denied README was refused too](corpus/the-advice-to-exclude-a-denied-readme-was-refused.md)
 - [`--train-on` made data of token files' indexes](corpus/train-on-made-data-of-token-indexes.md)
 
 ## Additions, drops and manifests
@@ -194,6 +204,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An addition took takedowns and views for samples](changes/an-addition-took-takedowns-for-samples.md)
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
 - [On WebDAV one takedown overwrote another, or left half a file](changes/webdav-overwrote-a-takedown.md)
+- [A link that moved on took a running job along](changes/a-link-took-a-job-along.md)
+- [The former manifest at a URL did not serve all jobs](changes/a-former-manifest-at-a-url-was-of-no-use.md)
+- [The advice to make a view made another manifest](changes/the-advice-to-make-a-view-made-another-manifest.md)
 - [A cache hid a takedown](changes/a-cache-hid-a-takedown.md)
 - [A manifest that was set aside lost its takedowns in a bucket](changes/a-set-aside-manifest-in-a-bucket.md)
 - [A file that was seen, and could not be read, counted as missing](changes/a-file-that-could-not-be-read-counted-as-missing.md)
@@ -238,11 +251,24 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Confirmed changes of the corpus were forgotten](changes/confirmed-changes-were-forgotten.md)
 - [The drops of two sides made an impossible record](changes/united-drops-made-an-impossible-record.md)
 - [Three more ways in which `corpus add` mistook a copy](changes/three-more-ways-to-mistake-a-copy.md)
+- [Machines with other views or manifests formed one launch](changes/machines-with-other-views-formed-a-launch.md)
+- [A blank master ignored its `--view`](changes/a-blank-master-ignored-its-view.md)
+- [An addition rewrote the epochs of another order](changes/an-addition-rewrote-another-orders-epochs.md)
+- [A takedown missed a row whose type had changed](changes/a-takedown-missed-a-retyped-row.md)
+- [A takedown on a manifest of 0.3.0 did not follow its rows](changes/a-takedown-on-an-old-manifest-followed-nothing.md)
+- [An added snapshot brought excluded and held-out files](changes/an-added-snapshot-brought-excluded-files.md)
+- [A line without `--readers` lost its job's changes](changes/a-line-without-readers-lost-its-changes.md)
+- [A trial and its job missed each other's drops](changes/two-schemes-under-one-name.md)
+- [Indexing anew brought an unnamed job's dropped samples back](changes/indexing-anew-brought-an-unnamed-jobs-drops-back.md)
+- [An addition changed epochs that were not noted](changes/an-addition-changed-epochs-that-were-not-noted.md)
+- [The batch script overrode a settings file](changes/the-batch-script-overrode-a-settings-file.md)
 - [Change files that could not be read counted as none](changes/unread-change-files-counted-as-none.md)
 - [A master vouched for a record that lacked a takedown](changes/a-master-vouched-for-a-record-that-lacked-a-takedown.md)
 - [Epochs were released past a silent store](changes/epochs-were-released-past-a-silent-store.md)
 - [A job moved to another manifest by accident](changes/a-job-moved-to-another-manifest-by-accident.md)
+- [A declared move left a takedown or a drop behind](changes/a-declared-move-left-things-behind.md)
 - [A trial lowered a job's highest epoch](changes/a-trial-lowered-the-highest-epoch.md)
+- [A takedown that had followed new columns was lost at a rename](changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md)
 - [Advice led to a job without its takedowns](changes/advice-led-to-a-job-without-its-takedowns.md)
 
 ## Masters and the job record
@@ -528,6 +554,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Damage in a record of 0.1.0 was believed](upgrades/damage-in-a-record-of-0-1-0.md)
 - [Unsealed records stalled an upgrade, or new credentials](upgrades/unsealed-records-stalled-an-upgrade.md)
 - [An upgraded job left its manifest](upgrades/an-upgraded-job-left-its-manifest.md)
+- [Several unnamed jobs in etcd left a master waiting](upgrades/several-unnamed-jobs-left-a-master-waiting.md)
 - [An unnamed job lost its record in etcd](upgrades/an-unnamed-job-lost-its-record-in-etcd.md)
 - [An unnamed job with a drop could not replace its master](upgrades/an-unnamed-job-with-a-drop-could-not-replace-its-master.md)
 
@@ -565,6 +592,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Messages printed signatures, and left paths unquoted](security/signatures-and-paths-in-messages.md)
 - [Strangers held a sender's sharing port](security/strangers-held-the-sharing-port.md)
 - [The eraser deleted files of the user's](security/the-eraser-deleted-a-users-files.md)
+- [A spare kept dropped samples](security/a-spare-kept-dropped-samples.md)
+- [The batch script left the corpus in the home folder](security/the-batch-script-left-the-corpus-at-home.md)
+- [A shard that was newer than the job kept a taken-down row](security/a-newer-shard-kept-a-taken-down-row.md)
 - [An unsealed record could use up a job's numbers](security/unsealed-record-used-up-numbers.md)
 
 ## Tests

@@ -58,6 +58,7 @@ pub struct Takedowns {
     /// Where any links lead.
     home: ManifestPlace,
     places: Series<Takedown>,
+    is_of_a_copy: bool,
 }
 
 impl Takedowns {
@@ -75,8 +76,15 @@ impl Takedowns {
             ManifestPlace::Url(_) => None,
         };
         let places = Series::beside(original.iter().chain([manifest]).cloned().collect(), patience);
-        let manifest = original.unwrap_or_else(|| manifest.clone());
-        Self { home: manifest.clone(), manifest, places }
+        let (is_of_a_copy, manifest) = (original.is_some(), original.unwrap_or_else(|| manifest.clone()));
+        Self { home: manifest.clone(), manifest, places, is_of_a_copy }
+    }
+
+    /// For the job whose manifest or view has this digest, and may be at `own`. Links that have moved on are then noticed.
+    #[must_use]
+    pub fn of_the_job_on(mut self, own: &str, digest: [u8; 32]) -> Self {
+        self.places.insist_on(own, digest);
+        self
     }
 
     /// The `--manifest` that the user has given.
@@ -104,7 +112,9 @@ impl Takedowns {
             }
             outcome => outcome.map_err(CorpusError::lasting_if_withheld)?,
         }
-        self.home = self.manifest.home()?;
+        // A private job's copy comes last, and has no notes.
+        let own = self.places.last().filter(|_| !self.is_of_a_copy).map(|it| it.manifest.clone());
+        self.home = own.map_or_else(|| self.manifest.home(), Ok)?;
         Ok(())
     }
 
@@ -239,6 +249,23 @@ impl Takedowns {
         ))
     }
 
+    /// Visits each other manifest than this one that has takedowns and is to be had, with their samples.
+    pub fn on_other_manifests(
+        &self,
+        whole: &Manifest,
+        mut visit: impl FnMut(&Manifest, &SampleSet) -> Result<(), CorpusError>,
+    ) -> Result<(), CorpusError> {
+        let all = self.all();
+        for digest in
+            HashSet::<_>::from_iter(all.iter().map(|it| it.made_on()).filter(|&it| it != whole.digest()))
+        {
+            if let Some(other) = open_by_digest(&self.home, digest)? {
+                visit(&other, &SampleSet::union(all.iter().filter_map(|it| it.samples_in(digest))))?;
+            }
+        }
+        Ok(())
+    }
+
     /// The samples of the `whole` manifest that have the bytes of one of these, and are not taken down.
     pub fn other_copies(&self, whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
         let copies = Takedown::copies_of(whole, samples)?;
@@ -267,6 +294,17 @@ impl Takedowns {
     /// Spares all who use this new manifest the search for the samples that were taken down from earlier ones.
     pub fn carry_over_to(&self, whole: &Manifest) -> Result<()> {
         note_all(&self.all(), whole, &self.home)
+    }
+
+    /// Repeats on this new manifest the takedowns of rows that it reads as other bytes, so that later ones know those too.
+    pub fn mark_new_bytes(&mut self, whole: &Manifest) -> Result<()> {
+        let found =
+            Vec::from_iter(find_all(&self.all(), whole, &self.home)?.into_iter().map(|it| it.samples));
+        let unmarked = Takedown::unmarked_among(&self.all(), whole, &SampleSet::union(&found))?;
+        if !unmarked.is_empty() {
+            self.add(whole, &unmarked)?;
+        }
+        Ok(())
     }
 
     /// Lets checks of the corpus allow for the takedowns, as far as those can be read.
