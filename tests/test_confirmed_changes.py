@@ -13,7 +13,6 @@ import reshuffle
 from cluster import Cluster, Nodes, Site, launch_port, output_of, run_reshuffle, wait_until, write_corpus
 from cluster.machines import Machine
 from etcd_server import Etcd
-from open_bugs import bug_shows
 from recipes import refusal
 from web_store import serving
 
@@ -376,8 +375,9 @@ def test_other_machines_take_no_addition_until_they_know_how_far_the_job_has_com
 ) -> None:
     if are_out_of_date:
         with up_in(tmp_path, "new", *pinned) as job:
-            job.epoch(2)
+            job.epoch(0)
     with up_in(tmp_path, "first", *pinned) as job:
+        job.epoch(0)
         released = list(job.epoch(5)["w0"].keys)
     with up_in(tmp_path, "new", *pinned) as job:
         assert "once training has begun" in refusal("corpus", job.run, "add", NEWS)
@@ -423,7 +423,11 @@ def test_a_master_with_no_corpus_confirms_a_drop_only_beside_the_jobs_manifest(
         else:
             keys_in(nodes, 1)
         done = drop(tmp_path, nodes.address, GONE, "--manifest", f"{server.url}/job")
-        assert (done.returncode == 0, (tmp_path / f"kept/{name}.change-1").exists()) == (name == "job",) * 2
+        written = [it.name for it in (tmp_path / "kept").glob("*.change-*")]
+        assert (done.returncode, written) == ((0, ["job.change-1"]) if name == "job" else (2, [])), (
+            done.stderr
+        )
+        assert (f"no master of {nodes.address} answers" in done.stderr) == (name == "copy")
 
 
 def test_a_founding_master_that_lacks_the_manifests_share_misses_no_drop(tmp_path, pinned):
@@ -675,7 +679,7 @@ def test_a_manifest_that_index_has_set_aside_keeps_its_changes(tmp_path, pinned)
     shutil.copy(pinned[-1], aside)
     with up_in(tmp_path, "third", *pinned[:-1], f"{aside}{aside.suffix}") as job:
         assert keys_in(job, 2) == keys - {GONE_TOO} | {"more/late"}
-    with up_in(tmp_path, "other", *pinned) as job:
+    with up_in(tmp_path, "other", "--job", "other", *pinned) as job:
         assert len(keys_in(job, 0)) == 102
 
 
@@ -859,9 +863,10 @@ def test_an_addition_changes_no_epoch_that_other_machines_could_not_note(
             released = keys_in(job, 5)
         with up_in(tmp_path, "new", *pinned) as job:
             job.epoch(1)
-            run_reshuffle("corpus", job.run, "add", NEWS)
-            with bug_shows():
-                assert keys_in(job, 5) == released
+            assert "--highest-epoch" in refusal("corpus", job.run, "add", NEWS)
+            job.command("corpus", "add", NEWS, "--highest-epoch", 5)
+            assert keys_in(job, 5) == released
+            assert len(keys_in(job, 6)) == len(released) + 8
 
 
 def test_a_manifest_that_narrow_keys_have_written_shows_which_keys_would_miss_its_changes(

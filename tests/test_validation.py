@@ -409,12 +409,15 @@ def losses_over_tokens(up, tmp_path, kind):
     from reshuffle.transformers import Trainer
 
     class Own(torch.nn.Embedding):
-        def forward(self, input_ids, labels):
+        def forward(self, input_ids, labels, ends=None):
             logits = 3 * super().forward(input_ids)[:, :-1]
             return {"loss": torch.nn.CrossEntropyLoss()(logits.flatten(0, 1), labels[:, 1:].flatten())}
 
     def collate(numbers):
         rows = [torch.arange(3, 6 + 2 * it) for it in numbers]
+        if kind == "flattened":  # one row, in which no label follows from another sample's token
+            labels = torch.cat([it.index_fill(0, torch.tensor(0), -100) for it in rows])
+            return {"input_ids": torch.cat(rows)[None], "labels": labels[None], "ends": torch.zeros(9)}
         ids = torch.nn.utils.rnn.pad_sequence(rows, batch_first=True)
         return {"input_ids": ids, "labels": ids.masked_fill(ids == 0, -100)}
 
@@ -424,14 +427,15 @@ def losses_over_tokens(up, tmp_path, kind):
     write_split(tmp_path / "corpus", 11)
     socket = up(1, "--validation", "val").socket("w0")
     split = ValidationDataset(socket, transform=lambda key, _: int(Path(key).stem))
-    options = {"torch_compile_backend": "eager"} if kind == "compiled" else {}
-    arguments = TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=2, **options)
+    if kind == "compiled":
+        model.compile(fullgraph=True, backend="eager")
+    arguments = TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=2)
     loss = Trainer(model, arguments, data_collator=collate).evaluate(split)["eval_loss"]
     return loss, pytest.approx(model(**collate(range(11)))["loss"].item(), rel=1e-5)
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("kind", ["own", "bart"])
+@pytest.mark.parametrize("kind", ["own", "bart", "flattened"])
 def test_the_trainers_loss_is_over_all_tokens_whether_or_not_a_model_shifts_them(up, corpus, tmp_path, kind):
     loss, exact = losses_over_tokens(up, tmp_path, kind)
     assert loss == exact

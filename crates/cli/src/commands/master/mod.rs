@@ -129,16 +129,21 @@ pub fn run(Args { given, settings: args }: Args) -> Result<()> {
     config.corpus.pinned = args.corpus.pinned()?.map(|it| it.to_string()).unwrap_or_default();
     let paths = &completed(&config.corpus, &recorded);
     let mut changed = ChangedJobs::default();
-    if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| has_readers && !has_launched) {
+    let is_concerned =
+        KeptChanges::concern(config.job.as_ref(), has_readers, record.is_some() || is_supervised);
+    if let Some(manifest) = ManifestPlace::pinned_in(paths).filter(|_| is_concerned && !has_launched) {
         // If the manifest is not there, the job waits for it later, where `status` can say so.
         let attempt = || match KeptChanges::read(&manifest, config.job.as_ref()) {
             Err(_) if manifest.is_shown_absent() => Ok(ChangedJobs::default()),
+            // The look for takedowns holds such a job later too.
+            Err(error) if !has_readers && error.awaits_other_keys() => Ok(ChangedJobs::default()),
             outcome => outcome,
         };
         let read = || indexing::outlasting_outages(|| false, attempt);
         changed = network.reject_callers_during(read)??;
         corpus.iter_mut().for_each(|corpus| corpus.allow_for(&args.job, &changed.all()));
     }
+    record.iter().filter(|_| !is_supervised).try_for_each(|it| changed.admit(&it.payload.spec))?;
     for kept in &changed.own {
         config.expected.changed.extend(match record.filter(|it| it.payload.spec.is_same_job(kept)) {
             Some(own) => {
@@ -247,7 +252,7 @@ impl MasterNode {
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
         let keeper = ChangeKeeper::start(config.corpus.clone());
         let waker = network.waker();
-        let moving = Move::new(self.moved_from.clone());
+        let moving = Move::new(self.moved_from.clone(), config.corpus.clone());
         let looks = TakedownLooks::new(config.corpus.manifest.clone(), moving, move || _ = waker.wake());
         let ledger = Box::new(LedgerThread::start(storage, network.waker()));
         let mut master = match Master::new(config, Some(found), ledger, network.now()) {
@@ -260,6 +265,9 @@ impl MasterNode {
         }
         if self.is_supervised {
             master.note_supervision();
+        }
+        if let Some(place) = &self.moved_from {
+            master.note_a_declared_move(place.to_string());
         }
         if let Some(record) = recalled {
             master.recall(network.now(), record);
