@@ -23,6 +23,7 @@ Under etcd the other masters promise nothing, and only show their copies. A laun
 
 The model has seven cases in which both masters begin one launch. With the first rule of the table in place of the last, it forks.
 The simulation's judge of ballots now fails any launch that lacks a ledger, at once, and not only when a fork follows.
+100,000 new seeds passed at 778f4ef1: launches, ledgers, operators, forks, backups, upgrades, replacements and changes of the corpus. All 21 planted bugs of ballots and launches were caught, each within 400 seeds.
 
 The judge of workers [compares no serials across a launch that went back](tests-that-changed-since-0-4-0.md#a-launch-that-goes-on-from-an-older-record), and nobody had shown that a launch which goes back wrongly is caught elsewhere.
 It is: a planted launch that passes over a holder's later record fails 5 of 100 seeds in the judge of ballots, and one without every ledger 14 of 50. So a launch can go back only if none of its ledgers and workers has the record,
