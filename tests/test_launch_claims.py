@@ -1,6 +1,7 @@
 """With etcd, a command runs only while the job's one claim names its `run`."""
 
 import contextlib
+import shutil
 import signal
 import subprocess
 import time
@@ -222,6 +223,24 @@ def test_a_launch_that_its_master_would_refuse_takes_no_claim(site, corpus, etcd
     assert_refused_by_all(site.launch("b", *flags, *wrong, "--replace"), advice)
     assert etcd.value("/launch") == claim
     train(job, 1, corpus)
+
+
+def test_a_launch_whose_move_would_leave_takedowns_behind_takes_no_claim(site, corpus, etcd, tmp_path):
+    home, copy, keys = (tmp_path / name for name in ("manifest", "copy", "keys"))
+    output_of("index", tmp_path / "corpus", "--manifest", home)
+    shutil.copy(home, copy)
+    keys.write_text(gone := min(corpus))
+    output_of("takedown", "--manifest", home, "--keys", keys)
+    left = {key: corpus[key] for key in corpus if key != gone}
+    flags = ["--job", "j", "--etcd", etcd.url, "--readers", 2]
+    train(job := site.launch("a", *flags, "--manifest", home), 0, left)
+    claim = etcd.value("/launch")
+    site.new_port()
+    moving = site.launch("b", *flags, "--replace", "--manifest", copy, "--moved-from", home)
+    assert_refused_by_all(moving, "are taken down from")
+    with bug_shows():
+        assert etcd.value("/launch") == claim
+    train(job, 1, left)
 
 
 def test_new_machines_wait_for_a_launch_that_etcd_has_just_forgotten(site, etcd, tmp_path):

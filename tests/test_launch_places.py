@@ -12,6 +12,8 @@ from cluster import Process, output_of, wait_until
 from cluster.machines import TRAINER
 from faults.device import mounted
 from launches import assert_refused_by_all, finish, train
+from open_bugs import bug_shows
+from test_confirmed_changes import keys_on
 from test_launch_replacements import is_listened_on
 
 
@@ -42,6 +44,27 @@ def test_a_spare_leaves_its_place_in_a_relaunch_to_the_survivor(site, corpus, tm
     wait_until(lambda: "this machine is" in survivor.log.read_text(), "it is told its part")
     assert "is a spare" not in survivor.log.read_text()
     train([head, survivor], 2, left)
+
+
+def test_a_drop_on_disks_only_outlives_a_relaunch_whose_survivor_comes_late(site, corpus, tmp_path):
+    def start_one(host):
+        flags = ["--readers", 4, "--machine-rank", int(host != "a")]
+        return start(site, host, "1:2", *flags, PET_RDZV_CONF="last_call_timeout=3")
+
+    train(machines := [start_one(host) for host in "ab"], 0, corpus)
+    (spare := start_one("c")).await_line("is a spare")
+    (tmp_path / "keys").write_text(gone := min(corpus))
+    output_of("corpus", f"127.0.0.1:{site.port}", "drop", "--on-disks-only", "--keys", tmp_path / "keys")
+    assert keys_on(machines, 1) == set(corpus) - {gone}
+    for machine in machines:
+        machine.cut_power()
+    shutil.rmtree(tmp_path / "a")
+    head = start_one("a")
+    spare.await_line("is forgotten")
+    start_one("b").await_line("is a spare")
+    keys = keys_on([head, spare], 2)
+    with bug_shows():
+        assert gone not in keys
 
 
 def test_a_spare_does_not_bring_its_old_command_into_the_next_launch(site, corpus):

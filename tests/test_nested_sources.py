@@ -5,6 +5,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from open_bugs import bug_shows
+from recipes import command
 from test_bad_input import assert_refused
 from test_corpus_lists import write
 from test_selection import indexed
@@ -17,6 +19,17 @@ def test_no_file_is_in_two_sources_unasked(folder: Path, inner: str) -> None:
     assert_refused(["index", *sources], "books/b.jsonl", "sources all and part", "twice")
     assert indexed(*sources, "--exclude=all/books", *["--exclude=part/web"] * (not inner))[0] == 2
     assert indexed(*sources, "--train-on=part/**")[0] == (3 if inner else 4)
+
+
+def test_no_link_puts_a_file_into_two_sources_unasked(folder: Path) -> None:
+    write(folder, {"web/a.jsonl": {"id": 1}, "books/b.jsonl": {"id": 2}})
+    (folder / "web/more").symlink_to(folder / "books")
+    assert indexed(folder / "web")[0] == 2
+    sources = [f"--source={it}={folder / it}" for it in ("web", "books")]
+    assert indexed(*sources, "--exclude=web/more")[0] == 2
+    done = command("index", *sources)
+    with bug_shows():
+        assert "twice" in done.stderr, done.stdout
 
 
 def test_no_source_is_staged_inside_another(folder: Path) -> None:

@@ -8,4 +8,6 @@
 
 **Fix.** The staging folder is held to all sources. A file in two of them, or two widths, is a doubt.
 
-**Tests.** The first three in `tests/test_nested_sources.py`.
+**Left.** Sources that share files only through a link inside one of them are not compared. `test_no_link_puts_a_file_into_two_sources_unasked` shows that.
+
+**Tests.** The other tests of sources in `tests/test_nested_sources.py`.
