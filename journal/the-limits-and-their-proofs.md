@@ -40,6 +40,7 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | Wrong bytes under the right headers, while indexing | That those bytes are the corpus. The first reading defines it. | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | `test_a_shard_is_held_to_the_checksum_beside_it` |
 | A fault that no file shows | That these files are the corpus. A right one may have the same. | `test_a_fault_that_no_file_shows_is_refused` | `test_an_index_shows_that_the_last_shard_is_missing` |
 | A commit ahead of a buffer | That those batches have reached the weights. | `test_a_resume_misses_no_sample_that_a_commit_passed_over` | `test_a_loop_that_commits_marks_and_names_no_epoch_is_exact_or_raises` |
+| A look through a whole resumed pass of marks | [That a merger holds those batches](only-the-loop-gives-samples-up.md), which the next commit covers. | `test_a_look_through_a_whole_resumed_pass_of_marks_skips_no_batch` | `test_a_look_before_the_loop_never_uses_up_a_resumed_rest`, `test_a_commit_does_not_pass_over_an_epoch_that_was_only_looked_at` |
 | A first batch with several steps, under Accelerate | [That one step used it up](bugs/trainers/a-first-step-did-not-finish-its-batch.md). | `test_accelerate_resumes_a_first_batch_that_had_one_of_its_two_steps` | `test_a_resume_is_exact_with_its_commit_and_else_exact_or_refused` |
 | A shuffled division by hand in a job's only epoch | [That the pass ended early](trainers-open-bugs.md#three-mistakes-that-show-only-at-the-exit). The process fails at its exit. | `test_a_shuffled_division_in_a_jobs_only_epoch_shows_before_the_exit` | `test_a_division_by_hand_raises_in_a_jobs_only_epoch` |
 | Sharding by hand in another fraction than one for each rank | [That the pass stops early](catching-a-second-division.md). | `test_sharding_by_hand_in_another_fraction_is_noticed` | `test_a_division_by_hand_raises_in_a_jobs_only_epoch` |

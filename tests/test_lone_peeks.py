@@ -115,10 +115,10 @@ if dist.get_rank():
 """
 
 
-@pytest.mark.parametrize("batches", ["99", "5"], ids=["after a pass", "within one"])
-def test_a_rank_that_outlives_rank_0_prints_no_stack_trace(up, batches):
+def outlive_rank_0(socket, program, batches):
+    """The ranks' exit statuses, and their logs."""
     group = os.environ | {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_port()), "WORLD_SIZE": "2"}
-    command = [sys.executable, "-c", ENDS_WITH_NO_WORD, up(1).socket("w0"), batches]
+    command = [sys.executable, "-c", program, socket, batches]
     pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     ranks = [subprocess.Popen(command, env=group | {"RANK": rank}, **pipes) for rank in "01"]
     try:
@@ -126,7 +126,23 @@ def test_a_rank_that_outlives_rank_0_prints_no_stack_trace(up, batches):
     finally:
         for it in ranks:
             it.kill()
-    assert ([it.returncode for it in ranks], "TCPStore" in logs[1]) == ([0, 0], False), logs
+    return [it.returncode for it in ranks], logs
+
+
+@pytest.mark.parametrize("batches", ["99", "5"], ids=["after a pass", "within one"])
+def test_a_rank_that_outlives_rank_0_prints_no_stack_trace(up, batches):
+    statuses, logs = outlive_rank_0(up(1).socket("w0"), ENDS_WITH_NO_WORD, batches)
+    assert (statuses, "TCPStore" in logs[1]) == ([0, 0], False), logs
+
+
+@pytest.mark.slow
+def test_a_rank_prints_no_stack_trace_if_rank_0_destroys_its_group_first(up):
+    """It shows only if the listener looks at the store before its own rank ends."""
+    program = ENDS_WITH_NO_WORD + "dist.destroy_process_group()"
+    statuses, logs = outlive_rank_0(up(1).socket("w0"), program, "5")
+    assert statuses == [0, 0], logs
+    with bug_shows():
+        assert "TCPStore" not in logs[1], logs[1]
 
 
 def peek_in_a_split_model(folder, rank, socket):

@@ -1,16 +1,21 @@
 """Neither a question nor a look makes a loader pass over batches."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
+from functools import partial
 from itertools import islice
 from unittest.mock import patch
 
 import pytest
+import torch.distributed as dist
 
 import reshuffle
+from cluster import run_group
 from loop_judge import new_loader, places_in
+from open_bugs import bug_shows
 from reshuffle._course import Course
 from test_epoch_loader import ORDER, train
-from wrappers import ahead
+from test_replicas import sockets_of
+from wrappers import ahead, through_a_queue
 
 
 @pytest.fixture
@@ -99,3 +104,35 @@ def test_a_prefetcher_may_hand_out_the_last_batch_during_the_question(socket):
     awaits_commit = Course.awaits_commit.fget
     with patch.object(Course, "awaits_commit", property(lambda it: (awaits_commit(it), list(batches))[0])):
         assert (loader.next_pass_length(), loader.dataset.part.epoch) == (9, 0)
+
+
+def test_a_look_through_a_whole_resumed_pass_of_marks_skips_no_batch(socket):
+    loader, trained = resumed_after(socket, 4)
+    with suppress(reshuffle.PositionUnknown):
+        list(loader.marked())
+        for batch, mark in loader.marked():
+            loader.commit(mark)
+            trained += places_in([batch])
+        with bug_shows():
+            assert trained[:101] == ORDER[:101]
+
+
+def ask_after_an_uneven_filter(folder, rank, socket):
+    """Rank 1 drops its last batch, and rank 0 its first. A timeout stands for the hang."""
+    loader = new_loader(socket)
+    for number, (_, mark) in enumerate(through_a_queue(loader.marked())):
+        if not (mark.is_last if rank else number == 0):
+            loader.commit(mark)
+    dist.barrier()
+    loader.dataset._timeout = 3
+    try:
+        loader.next_pass_length()
+    except reshuffle.Timeout:
+        (folder / "waited").touch()
+    dist.barrier()
+
+
+def test_ranks_get_the_next_pass_length_behind_a_prefetcher_and_an_uneven_filter(up, tmp_path):
+    run_group(tmp_path, partial(ask_after_an_uneven_filter, tmp_path), sockets_of(up(2)))
+    with bug_shows():
+        assert not (tmp_path / "waited").exists()

@@ -209,7 +209,10 @@ def test_lightning_validates_on_the_split_and_on_a_subclasss_data(up, corpus, tm
 
 @pytest.fixture
 def predict(up, corpus, tmp_path):
-    """Gives what one Trainer predicts for 10 samples with a `collate_fn`. Their labels are their numbers."""
+    """Gives what one Trainer predicts for 10 samples with a `collate_fn`. Their labels are their numbers.
+
+    Any options are those of another `ValidationDataset` of the same samples.
+    """
     from transformers import TrainingArguments
 
     from reshuffle.transformers import Trainer
@@ -224,9 +227,9 @@ def predict(up, corpus, tmp_path):
     split = ValidationDataset(socket, transform=lambda key, _: int(Path(key).stem))
     trainer = Trainer(Model(1, 1), TrainingArguments(tmp_path, use_cpu=True, per_device_eval_batch_size=4))
 
-    def with_collator(collate):
+    def with_collator(collate, **options):
         trainer.data_collator = collate
-        return trainer.predict(split)
+        return trainer.predict(ValidationDataset(socket, **options) if options else split)
 
     return with_collator
 
@@ -286,6 +289,15 @@ def test_the_trainers_loss_leaves_out_the_samples_that_a_collator_drops(predict)
 def test_the_trainer_refuses_a_batch_of_unequal_fields_from_which_a_collator_has_dropped_samples(predict):
     with pytest.raises(ValueError, match=r'its weight in the loss is not known.*on_error="skip"'):
         predict(lambda numbers: as_a_bag([it for it in numbers if it % 4]))
+
+    def unless_bad(key, _):
+        if not (number := int(Path(key).stem)) % 4:
+            raise OSError("a bad sample")
+        return number
+
+    predicted = predict(as_a_bag, transform=unless_bad, on_error="skip")
+    assert sorted(predicted.label_ids) == [1, 2, 3, 5, 6, 7, 9]
+    assert predicted.metrics["test_loss"] == pytest.approx(33 / 7)
 
 
 @pytest.mark.filterwarnings("ignore")
