@@ -65,6 +65,18 @@ def test_a_disk_that_cannot_hold_the_slice_blocks_the_job_until_it_has_room(
         wait_until(lambda: not cluster.status()["next"]["blocked"], "the job is blocked no longer")
 
 
+def test_a_disk_that_dies_under_a_worker_that_has_its_next_slice_blocks_the_job(up, disks, corpus):
+    with up(1, environment=disks.environment) as cluster, ThreadPoolExecutor() as pool:
+        cluster.epoch(0)
+        wait_until(lambda: cluster.worker_status("w0")["ready"], "w0 has its next slice")
+        with disks.failing_writes(folder_of(cluster, "w0"), errno.EIO):
+            parts = pool.submit(cluster.epoch, 1)
+            blocked = wait_until(lambda: cluster.status()["next"]["blocked"], "the job is blocked")
+        assert "w0" in blocked
+        assert_whole(parts.result(), corpus)
+        wait_until(lambda: not cluster.status()["next"]["blocked"], "the job is blocked no longer")
+
+
 def test_side_information_makes_way_for_the_slice_of_another_worker(up, disks, large_corpus, tmp_path):
     with up(6, corpus=tmp_path / "large", environment=disks.environment) as cluster:
         cluster.epoch(0)

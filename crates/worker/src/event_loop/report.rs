@@ -97,7 +97,12 @@ impl Worker {
     fn time_the_wait_for_the_disk(&mut self, now: Time) {
         let cache = self.storage.cache();
         let is_awaited = || match cache {
-            Some(cache) => self.stalls_reads() || self.asking().is_some() && !cache.is_ready(),
+            Some(cache) => {
+                self.stalls_reads()
+                    || self.asking().is_some() && !cache.is_ready()
+                    || self.trainers.wait_for_the_lease_file()
+                    || self.trainers.has_waiters() && self.record.problem(now).is_some()
+            }
             None => self.trainers.has_waiters(),
         };
         let is_held_up = self.disk_problem(now).is_some() && is_awaited();

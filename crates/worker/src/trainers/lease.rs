@@ -30,6 +30,11 @@ impl LeaseFile {
         !self.is_being_written && self.says.lease == lease
     }
 
+    /// Whether a write is under way, or has failed and is still needed.
+    pub fn is_behind(&self) -> bool {
+        self.is_being_written || self.try_again_at.is_some()
+    }
+
     /// Call it at every poll: nothing happens while an earlier write is under way.
     pub fn set(&mut self, now: Time, note: LeaseNote, pool: &mut dyn DiskPool) {
         if !self.is_being_written && self.says == note {

@@ -273,6 +273,11 @@ impl TrainerSessions {
         !self.waiters.is_empty()
     }
 
+    /// No request is passed on, and no slice handed out, until the lease file says so.
+    pub fn wait_for_the_lease_file(&self) -> bool {
+        self.has_waiters() && self.lease_file.is_behind()
+    }
+
     pub fn finish_lease_write(&mut self, now: Time, written: Option<LeaseNote>) {
         self.lease_file.finish_write(now, written);
     }
