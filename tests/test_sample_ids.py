@@ -1,17 +1,22 @@
 """Jobs on one corpus give the same ids to whatever each adds. None gets another's samples by them."""
 
 import json
+import os
 import random
+import select
 import signal
+import socket
 import sys
+import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 
-from cluster import assert_whole, launch_port, output_of, wait_until
+from cluster import PATIENCE_S, assert_whole, launch_port, output_of, wait_until
 from cluster.by_hand import Nodes
 from cluster.ports import free_port
 
@@ -38,19 +43,20 @@ class Site:
         self.first = write(nodes.folder / "corpus", 40)
         self.added = {name: write(nodes.folder / name, 200, f"{name}/") for name in ("old", "new")}
 
-    def start_sender(self, name: str, job: str) -> None:
-        flags = ["--master", self.nodes.address, "--corpus", "corpus", "--job", job]
+    def start_sender(self, name: str, job: str, master: str | None = None) -> None:
+        flags = ["--master", master or self.nodes.address, "--corpus", "corpus", "--job", job]
         self.nodes.start("sender", name, *flags, XDG_CACHE_HOME=self.nodes.folder / f"cache-of-{name}")
 
     def start_worker(self, job: str) -> None:
         self.nodes.start("worker", "w0", "--master", self.nodes.address, "--dir", "w0", "--job", job)
 
-    def found(self, job: str, transport: str) -> None:
+    def found(self, job: str, transport: str, relays_master: str | None = None) -> None:
         flags = ["--listen", self.nodes.address, "--workers", 1, "--readers", 4, "--transport", transport]
         self.nodes.start("master", "m0", "--dir", "m0", "--corpus", "corpus", "--job", job, *flags)
         if transport == "relay":
             listen = ["--listen", f"127.0.0.1:{self.port}"]
-            self.nodes.start("relay", "r0", "--master", self.nodes.address, "--job", job, *listen)
+            master = relays_master or self.nodes.address
+            self.nodes.start("relay", "r0", "--master", master, "--job", job, *listen)
         self.start_worker(job)
         wait_until(lambda: self.nodes.command("init").returncode == 0, "the job is founded")
 
@@ -108,6 +114,58 @@ def test_a_sender_forgets_a_change_that_its_job_has_lost(jobs: Site, tmp_path: P
     away = (tmp_path / "new").rename(tmp_path / "away")
     jobs.nodes.processes["s0"].send_signal(signal.SIGCONT)
     jobs.assert_whole_after(lambda: away.rename(tmp_path / "new"), corpus)
+
+
+class Proxy:
+    """Leads to `target`, and loses all that comes from there once `is_mute` is set."""
+
+    def __init__(self, target: str) -> None:
+        self.listener, self.is_mute = socket.create_server(("127.0.0.1", 0)), False
+        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        threading.Thread(target=self._accept, args=[int(target.split(":")[1])], daemon=True).start()
+
+    def _accept(self, port: int) -> None:
+        with suppress(OSError):
+            while True:
+                near = self.listener.accept()[0]
+                threading.Thread(target=self._join, args=[near, port], daemon=True).start()
+
+    def _join(self, near: socket.socket, port: int) -> None:
+        with suppress(OSError), near, socket.create_connection(("127.0.0.1", port)) as far:
+            while True:
+                for source in select.select([near, far], [], [])[0]:
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    if source is near or not self.is_mute:
+                        (far if source is near else near).sendall(data)
+
+    def close(self) -> None:
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+
+
+@pytest.mark.parametrize("transport", ["peers", "relay"])
+def test_nodes_that_have_missed_an_addition_serve_the_earlier_samples_with_no_master(
+    jobs: Site, tmp_path: Path, transport: str
+) -> None:
+    with closing(Proxy(jobs.nodes.address)) as proxy:
+        jobs.start_sender("s0", "ours", proxy.address)
+        jobs.found("ours", transport, proxy.address)
+        parts = jobs.nodes.epoch(0)
+        proxy.is_mute = True
+        jobs.add("new")
+        time.sleep(0.3)  # for the worker to hear that the addition is decided
+        jobs.nodes.stop("m0")
+        data = tmp_path / "w0/reshuffle.data"
+        with data.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes(8), data.read_bytes().index(jobs.first[min(jobs.first)]))
+        with ThreadPoolExecutor() as pool:
+            reading = pool.submit(assert_whole, parts, jobs.first)
+            if is_stuck := bool(wait([reading], PATIENCE_S).not_done):
+                proxy.is_mute = False
+                jobs.nodes.processes.start("m0", jobs.nodes.processes["m0"].args)
+            reading.result()
+        assert not is_stuck, "the read waited for a master"
 
 
 def test_a_worker_that_has_lost_its_record_trusts_no_added_sample(jobs: Site, tmp_path: Path) -> None:

@@ -221,6 +221,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new job took the last one's samples for others](changes/a-new-job-took-the-last-ones-ids.md)
 - [A worker kept an addition that was not the job's](changes/a-worker-kept-an-addition-that-was-not-the-jobs.md)
 - [A sender kept a change that its job had lost](changes/a-sender-kept-a-lost-change.md)
+- [A sender or relay that had missed an addition served nobody](changes/a-sender-that-missed-an-addition.md)
 - [An addition brought tokens of another width](changes/an-addition-of-wider-tokens.md)
 - [An addition overlooked shards that were rewritten at the same size](changes/an-addition-overlooked-rewritten-shards.md)
 - [An addition overlooked a rewritten Parquet file](changes/an-addition-overlooked-a-rewritten-table.md)

@@ -4,7 +4,7 @@
 use std::{mem, time::Duration};
 
 use reshuffle_wire::{
-    access::Role, control::RelayAddress, numbering::NumberingId, relay::ToRelay, status::OUT_OF_REACH,
+    access::Role, control::RelayAddress, numbering::Numbering, relay::ToRelay, status::OUT_OF_REACH,
 };
 
 use crate::{Action, LinkId, Outbox, Time, machine::ms};
@@ -46,7 +46,7 @@ pub struct RelayLinks<S> {
     peer: Role,
     is_in_a_hurry: bool,
     /// The one that all links were greeted with.
-    numbering: NumberingId,
+    numbering: Numbering,
 }
 
 struct Relay<S> {
@@ -138,7 +138,7 @@ impl<S> Default for RelayLinks<S> {
             lost: Vec::new(),
             peer: Role::Relay,
             is_in_a_hurry: false,
-            numbering: NumberingId::default(),
+            numbering: Numbering::default(),
         }
     }
 }
@@ -152,8 +152,9 @@ impl<S: Default> RelayLinks<S> {
     }
 
     /// Hangs up on all if this node's numbering has changed, so that they are greeted again.
-    pub fn follow_numbering(&mut self, numbering: NumberingId, out: &mut Outbox) {
-        if mem::replace(&mut self.numbering, numbering) != numbering {
+    pub fn follow_numbering(&mut self, numbering: &Numbering, out: &mut Outbox) {
+        if self.numbering != *numbering {
+            self.numbering.clone_from(numbering);
             self.lost.extend(self.overheard.drain(..).filter_map(|(_, mut relay)| relay.hang_up(out)));
             self.lost.extend(self.relays.iter_mut().filter_map(|relay| relay.hang_up(out)));
         }
@@ -214,7 +215,7 @@ impl<S: Default> RelayLinks<S> {
         &mut self,
         now: Time,
         out: &mut Outbox,
-        hello: impl Fn(NumberingId) -> ToRelay,
+        hello: impl Fn(Numbering) -> ToRelay,
         is_awaited: impl Fn(&S) -> bool,
     ) {
         for (_, mut relay) in self.overheard.extract_if(.., |(until, _)| now >= *until) {
@@ -228,7 +229,7 @@ impl<S: Default> RelayLinks<S> {
             match &mut relay.connection {
                 Connection::Down { dial_at } if now >= *dial_at => {
                     let id = out.dial(self.peer, &relay.listed.address);
-                    out.send(id, &hello(self.numbering));
+                    out.send(id, &hello(self.numbering.clone()));
                     relay.unanswered_since.get_or_insert(now);
                     let phase = Phase::Greeting { dialled_at: now };
                     relay.connection =

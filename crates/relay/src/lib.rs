@@ -143,7 +143,7 @@ impl Relay {
         out: &mut Outbox,
     ) -> Result<(), Malformed> {
         let caller = match hello {
-            ToRelay::Hello { numbering, caller, .. } if self.numbering.includes(numbering) => caller,
+            ToRelay::Hello { numbering, caller, .. } if self.numbering.admit(&numbering) => caller,
             _ => return Err(Malformed("hello")),
         };
         match caller {

@@ -116,9 +116,9 @@ fn welcome(run: RunId, additions: &[u8]) -> Order {
 
 /// Has a sender and a worker of that run and those additions say hello. Returns how many callers the relay then has.
 fn callers_with(relay: &mut Relay, run: RunId, additions: &[u8]) -> usize {
-    let numbering = Numbering::of(run, &job_with(additions)).id();
+    let numbering = Numbering::of(run, &job_with(additions));
     let hellos = [
-        ToRelay::hello_sender(numbering, Incarnation(2)),
+        ToRelay::hello_sender(numbering.clone(), Incarnation(2)),
         ToRelay::hello_worker(numbering, "w0".into(), None),
     ];
     for (link, hello) in [SENDER, WORKER].into_iter().zip(hellos) {
@@ -139,9 +139,25 @@ fn only_callers_of_its_run_that_have_no_other_addition_are_taken() {
         relay.obey(welcome(RunId(1), &[7, 8]), &mut Outbox::default());
         callers_with(&mut relay, RunId(run), additions)
     };
-    assert_eq!([&[][..], &[7], &[7, 8]].map(|it| taken(1, it)), [2; 3]);
-    assert_eq!([&[8][..], &[7, 9], &[8, 7], &[7, 8, 9]].map(|it| taken(1, it)), [0; 4]);
+    assert_eq!([&[][..], &[7], &[7, 8], &[7, 8, 9]].map(|it| taken(1, it)), [2; 4]);
+    assert_eq!([&[8][..], &[7, 9], &[8, 7], &[7, 9, 8]].map(|it| taken(1, it)), [0; 4]);
     assert_eq!([&[][..], &[7, 8]].map(|it| taken(2, it)), [0; 2]);
+}
+
+#[test]
+fn a_relay_that_has_missed_an_addition_never_joins_callers_that_have_different_ones() {
+    let hello = |additions| Numbering::of(RunId(1), &job_with(additions));
+    let (mut relay, out) = (relay(), &mut Outbox::default());
+    let worker = ToRelay::hello_worker(hello(&[7]), "w0".into(), None);
+    assert!(relay.receive_hello(Time::ZERO, WORKER, worker.clone(), out).is_err(), "it has no job yet");
+    relay.obey(welcome(RunId(1), &[]), out);
+    relay.receive_hello(Time::ZERO, WORKER, worker, out).unwrap();
+    let mut takes_sender = |numbering| {
+        relay.receive_hello(Time::ZERO, SENDER, ToRelay::hello_sender(numbering, Incarnation(2)), out).is_ok()
+    };
+    assert_eq!([hello(&[8]), Numbering::default(), hello(&[])].map(&mut takes_sender), [false, false, true]);
+    relay.obey(welcome(RunId(1), &[8]), out);
+    assert_eq!(relay.senders.len() + relay.workers.len(), 0);
 }
 
 #[test]
@@ -163,7 +179,7 @@ fn callers_are_cut_off_when_the_job_loses_an_addition_or_is_founded_again() {
 fn takes_the_name(relay: &mut Relay, now: Time, link: u64, ballot: Option<u64>) -> bool {
     relay.obey(welcome(RunId(1), &[]), &mut Outbox::default());
     let listed_by = ballot.map(|count| BallotNumber { count, ..BallotNumber::default() });
-    let hello = ToRelay::hello_worker(relay.numbering.id(), "w0".into(), listed_by);
+    let hello = ToRelay::hello_worker(relay.numbering.clone(), "w0".into(), listed_by);
     relay.receive_hello(now, LinkId(link), hello, &mut Outbox::default()).unwrap();
     relay.workers.link_of("w0") == Some(LinkId(link))
 }

@@ -22,7 +22,7 @@ use reshuffle_wire::{
     control::{Directive, FromMaster, GoalProgress, Order, RoleInfo, ToMaster, WorkerInfo, WorkerReport},
     frame::Incarnation,
     message,
-    numbering::{Numbering, NumberingId},
+    numbering::Numbering,
     patch::Patch,
     record::{HolderSummary, JobHolder},
     relay::{ACK_BYTES, FromRelay, ToRelay},
@@ -107,7 +107,7 @@ struct NullWorker {
     master: Option<LinkId>,
     holder: JobHolder,
     /// With the role of those that bring the stream.
-    job: Option<(NumberingId, Role)>,
+    job: Option<(Numbering, Role)>,
     report: WorkerReport,
     upstreams: FxHashMap<LinkId, Upstream>,
     stream_is_over: bool,
@@ -147,7 +147,7 @@ impl NullWorker {
         match order {
             Order::Welcome { run, spec, link, .. } => {
                 self.job = Some((
-                    Numbering::of(run, &spec).id(),
+                    Numbering::of(run, &spec),
                     if link.uses_relays() { Role::Relay } else { Role::Sender },
                 ));
                 self.report.asking.get_or_insert(0);
@@ -180,7 +180,7 @@ impl NullWorker {
     }
 
     fn dial(&mut self, address: String, out: &mut Outbox) -> Option<LinkId> {
-        let (job, role) = self.job?;
+        let (job, role) = self.job.clone()?;
         let link = out.dial(role, &address);
         out.send(link, &ToRelay::hello_worker(job, self.name(), None));
         self.upstreams.insert(link, Upstream { address, ..Default::default() });

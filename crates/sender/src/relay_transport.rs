@@ -116,7 +116,7 @@ impl Transport for RelayTransport {
     }
 
     fn follow_numbering(&mut self, _: Time, numbering: &Numbering, out: &mut Outbox) {
-        self.relays.follow_numbering(numbering.id(), out);
+        self.relays.follow_numbering(numbering, out);
         self.return_lost_bursts();
     }
 

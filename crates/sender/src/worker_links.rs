@@ -91,7 +91,7 @@ impl WorkerLinks {
     pub fn receive(&mut self, now: Time, link: LinkId, body: &[u8], has_room_for_repair: bool) -> Heard {
         match (message::decode(body), self.workers.address_of(link)) {
             (Ok(ToRelay::Hello { numbering, caller: Caller::Worker { name, listed_by }, .. }), None)
-                if self.numbering.includes(numbering)
+                if self.numbering.admit(&numbering)
                     && self.workers.len() < MAX_WORKERS
                     && !self.workers.is_replaced(now, &name, listed_by) =>
             {

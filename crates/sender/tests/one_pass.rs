@@ -213,7 +213,7 @@ impl Rig {
 
     fn begin_job(&mut self, spec: JobSpec, mtu: u16) {
         let (numbering, range) =
-            (Numbering::of(Default::default(), &spec).id(), "239.192.0.0/16".parse().unwrap());
+            (Numbering::of(Default::default(), &spec), "239.192.0.0/16".parse().unwrap());
         let multicast =
             Some(MulticastSettings { range, max_groups: 127, port: 1, ttl: 1, mtu, has_braids: false });
         self.order(Order::Welcome {
@@ -247,7 +247,7 @@ impl Rig {
         for (worker, name) in (0..).zip(members.names()) {
             self.tell(
                 LinkId(100 + u64::from(worker)),
-                &ToRelay::hello_worker(numbering, name.to_string(), None),
+                &ToRelay::hello_worker(numbering.clone(), name.to_string(), None),
             );
             self.order(Order::WorkerNeeds { worker, needs: Needs::NO_EXCEPTIONS });
         }

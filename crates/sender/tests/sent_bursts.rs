@@ -403,7 +403,7 @@ fn a_sender_whose_reads_hang_says_so_and_ends_its_fetches_but_not_one_that_is_sl
 fn called_by_workers() -> (Rig, impl Fn(u64) -> ToRelay) {
     let mut rig = Rig::on_a_lossy_link();
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES));
-    let numbering = Numbering::of(Default::default(), &spec).id();
+    let numbering = Numbering::of(Default::default(), &spec);
     let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
     let assignment = RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 1, relays: 1 };
     rig.obey_all([
@@ -411,7 +411,7 @@ fn called_by_workers() -> (Rig, impl Fn(u64) -> ToRelay) {
         Order::RelayAssignment(assignment),
     ]);
     let ballot = |count| BallotNumber { count, ..BallotNumber::default() };
-    (rig, move |count| ToRelay::hello_worker(numbering, "w0".into(), Some(ballot(count))))
+    (rig, move |count| ToRelay::hello_worker(numbering.clone(), "w0".into(), Some(ballot(count))))
 }
 
 #[test]

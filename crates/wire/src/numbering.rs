@@ -4,10 +4,12 @@
 //! cannot tell those samples apart, since a label comes from the same sender as its bytes. So two rules hold for
 //! every link to a relay or a sender:
 //!
-//! - The caller's hello names its numbering, and the callee's own must [include](Numbering::includes) that.
+//! - The caller's hello has its numbering, which the callee's must [admit](Numbering::admit). A callee takes over the
+//!   additions that it has missed, so its own numbering includes that of every caller.
 //! - A caller hangs up when its numbering changes, and a callee when its new one does not include its last.
 //!
-//! So any two callers of one relay agree on all ids that both have.
+//! So a callee and all its callers agree on all ids that any two of them have. A sender sends only the ids of the
+//! additions that a master has told it of.
 
 use reshuffle_agreement::RunId;
 use reshuffle_plan::JobSpec;
@@ -18,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub struct NumberingId([u8; 16]);
 
 /// The default includes none, and is that of a node which no master has told of a job.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Numbering {
     /// As the run began, and after each addition.
     ids: Vec<NumberingId>,
@@ -50,5 +52,15 @@ impl Numbering {
     /// Whether the other is of the same run, and has only samples that this one has under the same ids.
     pub fn includes(&self, other: NumberingId) -> bool {
         self.ids.contains(&other)
+    }
+
+    /// Whether one of the two includes the other. If so, this becomes the longer, and then admits no rival of that.
+    pub fn admit(&mut self, caller: &Self) -> bool {
+        let agree = self.ids.iter().zip(&caller.ids).all(|(ours, theirs)| ours == theirs);
+        let is_admitted = agree && !self.ids.is_empty() && !caller.ids.is_empty();
+        if is_admitted && caller.ids.len() > self.ids.len() {
+            self.clone_from(caller);
+        }
+        is_admitted
     }
 }

@@ -14,7 +14,7 @@ use crate::{
         DecodeError, LENGTH_BYTES, Malformed, Message, at_most, encode_head, read_compact, write_compact,
     },
     multicast::Announcement,
-    numbering::NumberingId,
+    numbering::Numbering,
     repair::RepairRequest,
     version::{self, HEADER_MARK},
     voucher::{Claim, MAX_CLAIMS, Verdict, Voucher},
@@ -32,7 +32,7 @@ pub const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
 pub enum ToRelay {
     /// The first message on a link, and the only one with a version. It must stay the first variant, with
     /// `version` as its first field: that makes its first two bytes the usual [header](crate::version).
-    Hello { version: u8, numbering: NumberingId, caller: Caller },
+    Hello { version: u8, numbering: Numbering, caller: Caller },
     /// From a sender. Its tail is one whole [`FromRelay::Frames`] message, to be passed on as it is.
     Burst(Envelope),
     /// From a sender: all the bursts for this fetch have gone before.
@@ -92,11 +92,11 @@ fn worker_name<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Stri
 }
 
 impl ToRelay {
-    pub fn hello_sender(numbering: NumberingId, incarnation: Incarnation) -> Self {
+    pub fn hello_sender(numbering: Numbering, incarnation: Incarnation) -> Self {
         Self::Hello { version: version::NODES.version, numbering, caller: Caller::Sender { incarnation } }
     }
 
-    pub fn hello_worker(numbering: NumberingId, name: String, listed_by: Option<BallotNumber>) -> Self {
+    pub fn hello_worker(numbering: Numbering, name: String, listed_by: Option<BallotNumber>) -> Self {
         Self::Hello { version: version::NODES.version, numbering, caller: Caller::Worker { name, listed_by } }
     }
 }

@@ -848,7 +848,7 @@ fn a_worker_tells_relays_the_last_ballot_that_listed_its_process() {
     assert_eq!(
         message::decode(hello),
         Ok(ToRelay::hello_worker(
-            Numbering::of(stage.record.run, &spec()).id(),
+            Numbering::of(stage.record.run, &spec()),
             "w0".into(),
             Some(before_the_successors)
         ))

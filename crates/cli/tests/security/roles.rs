@@ -73,7 +73,7 @@ fn a_relay_or_a_sender_takes_no_worker_whose_name_is_none() {
     for transport in ["relay", "peers"] {
         let job = Job::over(transport);
         let (address, id) = (job.address_listed_to(Role::Worker), job.numbering());
-        let hello = |name: String| ToRelay::hello_worker(id, name, None);
+        let hello = |name: String| ToRelay::hello_worker(id.clone(), name, None);
         job.attach(Role::Worker, &address, &hello("w".repeat(128)));
         let mut link = job.dial(insider(Role::Worker), &address);
         assert_eq!(link.say(&hello("w".repeat(129))).bodies().next(), None);
@@ -139,7 +139,7 @@ fn only_a_worker_may_call_a_worker_and_never_as_its_trainer() {
     let peers =
         guest.orders().find_map(|order| if let Order::Peers(peers) = order { Some(peers) } else { None });
     let (_, worker) = &peers.unwrap()[0];
-    let hello = ToPeer::Hello { run: job.numbering(), exchange: Some(ExchangeId(0)) };
+    let hello = ToPeer::Hello { run: job.numbering().first_id(), exchange: Some(ExchangeId(0)) };
     for role in all_but(&[Role::Worker]) {
         assert_refused(job.dial(insider(role), worker).say(&hello), role, "act as a worker");
     }
@@ -160,8 +160,8 @@ fn only_a_worker_may_call_a_worker_and_never_as_its_trainer() {
 fn a_relay_passes_on_only_a_senders_frames() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.numbering());
-    let as_worker = |name: &str| ToRelay::hello_worker(id, name.into(), None);
-    let as_sender = ToRelay::hello_sender(id, Incarnation(1));
+    let as_worker = |name: &str| ToRelay::hello_worker(id.clone(), name.into(), None);
+    let as_sender = ToRelay::hello_sender(id.clone(), Incarnation(1));
     let mut victim = job.attach(Role::Worker, &relay, &as_worker("victim"));
 
     let hello_and_burst = [&message::encode(&as_sender)[..], &burst(b"forged")].concat();

@@ -73,7 +73,8 @@ fn a_stranger_cannot_read_samples() {
 fn a_stranger_cannot_inject_frames() {
     let job = Job::start();
     let (relay, id) = (job.relay(), job.numbering());
-    let mut victim = job.attach(Role::Worker, &relay, &ToRelay::hello_worker(id, "victim".into(), None));
+    let mut victim =
+        job.attach(Role::Worker, &relay, &ToRelay::hello_worker(id.clone(), "victim".into(), None));
     let hello = ToRelay::hello_sender(id, Incarnation(1));
     for stranger in strangers(Role::Sender) {
         assert!(

@@ -17,7 +17,7 @@ use reshuffle_wire::{
     control::{self, FromMaster, Order, ToMaster},
     frame::{BlockId, Frame, Incarnation, Sharding},
     message,
-    numbering::{Numbering, NumberingId},
+    numbering::Numbering,
     relay::{Envelope, FetchList, FromRelay, Purpose, Receivers, ToRelay, burst_head, frames_head},
     status::Status,
 };
@@ -188,9 +188,9 @@ impl Job {
         }
     }
 
-    pub fn numbering(&self) -> NumberingId {
+    pub fn numbering(&self) -> Numbering {
         let Status { run, spec, .. } = self.status();
-        Numbering::of(run.unwrap(), &spec.unwrap()).id()
+        Numbering::of(run.unwrap(), &spec.unwrap())
     }
 
     pub fn join(&self, caller: Caller, role: control::RoleInfo) -> Link {

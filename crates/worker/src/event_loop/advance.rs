@@ -139,7 +139,7 @@ impl Worker {
     fn tend_links(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
         let (state, cache) = (self.state.as_ref()?, self.storage.cache_mut()?);
         self.receiver.peers.follow(now, state.numbering.first_id(), state.exchange(), cache, out);
-        self.receiver.upstream.follow_numbering(state.numbering.id(), out);
+        self.receiver.upstream.follow_numbering(&state.numbering, out);
         let hello = |numbering| ToRelay::hello_worker(numbering, self.name.clone(), self.listed_by);
         self.demands.unrepaired_bytes = self.receiver.poll_upstream(now, hello, cache, out);
         let vouchers = &mut self.receiver.upstream.vouchers;

@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::{ReadingOrder, SampleId};
-use reshuffle_wire::{numbering::NumberingId, relay::ToRelay};
+use reshuffle_wire::{numbering::Numbering, relay::ToRelay};
 
 use self::{fetch::Fetcher, gaps::GapFinder, labels::LabelFetcher, peers::PeerTransport, upstream::Upstream};
 pub use self::{fetch::Reading, peers::Opened, transport::Transport, upstream::Probe, vouchers::Vouchers};
@@ -208,7 +208,7 @@ impl Receiver {
     pub fn poll_upstream(
         &mut self,
         now: Time,
-        hello: impl Fn(NumberingId) -> ToRelay,
+        hello: impl Fn(Numbering) -> ToRelay,
         cache: &SampleCache,
         out: &mut Outbox,
     ) -> u64 {

@@ -25,7 +25,7 @@ use reshuffle_wire::{
     control::{EarlyStart, LinkSettings, RelayAddress, TransportKind},
     frame::{BlockId, frames},
     message::{self, DecodeError, Malformed},
-    numbering::NumberingId,
+    numbering::Numbering,
     pool::Buffer,
     relay::{ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
     repair::Assembler,
@@ -192,7 +192,7 @@ impl Upstream {
         self.links.list_and_overhear(now, relays, out);
     }
 
-    pub fn follow_numbering(&mut self, numbering: NumberingId, out: &mut Outbox) {
+    pub fn follow_numbering(&mut self, numbering: &Numbering, out: &mut Outbox) {
         self.links.follow_numbering(numbering, out);
     }
 
@@ -298,7 +298,7 @@ impl Upstream {
     pub fn poll(
         &mut self,
         now: Time,
-        hello: impl Fn(NumberingId) -> ToRelay,
+        hello: impl Fn(Numbering) -> ToRelay,
         out: &mut Outbox,
     ) -> Vec<RequestId> {
         if let Some(member) = &mut self.member {

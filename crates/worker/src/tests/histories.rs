@@ -111,7 +111,7 @@ fn a_worker_greets_its_relays_again_when_its_ids_come_to_mean_other_samples() {
         stage.direct(Some(roster.at_version(u64::from(digest) + 1)), None, to_epoch_8());
         assert!(stage.out.actions.contains(&Action::Close(earlier)));
         let hello = stage.sent_on(stage.last_dialled(Role::Relay)).next().unwrap();
-        let numbering = Numbering::of(stage.record.run, &stage.record.payload.spec).id();
+        let numbering = Numbering::of(stage.record.run, &stage.record.payload.spec);
         assert_eq!(message::decode(hello), Ok(ToRelay::hello_worker(numbering, "w0".into(), None)));
     }
 }
