@@ -116,6 +116,23 @@ def test_a_sender_forgets_a_change_that_its_job_has_lost(jobs: Site, tmp_path: P
     jobs.assert_whole_after(lambda: away.rename(tmp_path / "new"), corpus)
 
 
+def test_a_sender_that_starts_afresh_keeps_the_settings_of_a_file_that_is_gone(
+    jobs: Site, tmp_path: Path
+) -> None:
+    (settings := tmp_path / "s.toml").write_text(
+        f"master='{jobs.nodes.address}'\njob='ours'\ncorpus='corpus'"
+    )
+    jobs.nodes.start("sender", "s0", "--config", settings)
+    jobs.found("ours", "peers")
+    corpus = jobs.add("old")
+    assert_whole(jobs.nodes.epoch(0), corpus)
+    settings.unlink()
+    jobs.nodes.stop("m0", "w0", wiped=True)
+    jobs.found("ours", "peers")
+    jobs.nodes.await_log("s0", "starts afresh")
+    assert_whole(jobs.nodes.epoch(0), jobs.first)
+
+
 class Proxy:
     """Leads to `target`, and loses all that comes from there once `is_mute` is set."""
 

@@ -127,6 +127,7 @@ fn parse() -> anyhow::Result<Cli> {
         unsafe { std::env::remove_var(ACCOUNT) };
     }
     let line = settings::CommandLine::complete(Cli::command(), argv, &|name| std::env::var_os(name))?;
+    reshuffle_program::host::restart_with(line.self_contained());
     Cli::try_parse_from(&line.argv).map_err(|error| match line.origin_of(&error) {
         Some(origin) => flag_error(&error).context(origin.to_owned()),
         None if is_stray_word_of_run(&line.argv, &error) => anyhow::anyhow!(

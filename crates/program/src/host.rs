@@ -1,7 +1,9 @@
 //! What a process asks of the machine that it runs on.
 
 use std::{
-    env, fs, io,
+    env,
+    ffi::OsString,
+    fs, io,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
@@ -162,11 +164,18 @@ pub fn program() -> io::Result<PathBuf> {
     PATH.get().cloned().map_or_else(|| env::current_exe().map(|path| PATH.get_or_init(|| path).clone()), Ok)
 }
 
+static RESTART_LINE: OnceLock<Vec<OsString>> = OnceLock::new();
+
+/// Gives [`restart`] a command line other than this process's own.
+pub fn restart_with(argv: Vec<OsString>) {
+    RESTART_LINE.get_or_init(|| argv);
+}
+
 /// Runs this node anew. It keeps the process id, so whoever supervises it sees no change. Returns only on failure.
 pub fn restart(variables: &[(&str, &Path)]) -> io::Error {
     // An install may have replaced the program's file. The other name would show in `ps`, so it comes second.
     let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
-    let mut args = env::args_os();
+    let mut args = RESTART_LINE.get_or_init(|| env::args_os().collect()).iter().cloned();
     Command::new(program)
         .arg0(args.next().unwrap_or_default())
         .args(args)

@@ -116,6 +116,20 @@ impl CommandLine {
         Ok(true)
     }
 
+    /// The same command, with no need of its settings' file. That may have been a pipe, or be another job's by now.
+    pub fn self_contained(&self) -> Vec<OsString> {
+        let end = self.argv.iter().position(|word| word == "--").unwrap_or(self.argv.len());
+        let (mut words, mut kept) = (self.argv[..end].iter(), Vec::new());
+        while let Some(word) = words.next() {
+            if word == "--config" {
+                words.next();
+            } else if word != FLAGS_ONLY && !word.as_encoded_bytes().starts_with(b"--config=") {
+                kept.push(word.clone());
+            }
+        }
+        [&kept[..], &[FLAGS_ONLY.into()], &self.argv[end..]].concat()
+    }
+
     /// Where the flag that `error` blames came from, if the user never typed it.
     pub fn origin_of(&self, error: &clap::Error) -> Option<&str> {
         let blamed = error.get(ContextKind::InvalidArg)?.to_string();
