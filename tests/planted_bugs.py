@@ -398,7 +398,7 @@ BUGS = TAKEDOWN_BUGS | {
         ),
     ],
     "keep a release from before a launch": [
-        ("worker/src/epoch.rs", "JobRecord { number, payload, .. }", "JobRecord { number, mut payload, .. }"),
+        ("worker/src/epoch.rs", "{ run, number, payload, .. }", "{ run, number, mut payload, .. }"),
         (
             "worker/src/epoch.rs",
             "self.job.set_release(None);",

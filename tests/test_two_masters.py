@@ -595,6 +595,7 @@ def test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_
         shutil.copytree(folder, tmp_path / "old", ignore=shutil.ignore_patterns("*.sock"))
     add = [cluster.program, "members", standby, "add", *rest]
     wait_until(lambda: subprocess.call(add) == 0, "the rest are added back")
+    cluster.await_added(*rest)
     cluster.epoch(1)
     for name in ("m1", *cluster.workers):
         cluster.kill(name)

@@ -218,7 +218,7 @@ def test_another_view_is_another_job(up, corpus, make_view, tmp_path):
         job.stop()
         for rival in rivals:
             said = refusal("up", "--corpus", tmp_path / "corpus", "--dir", job.run, "--workers", 1, *rival)
-            assert "--view" in said
+            assert ("--view" if rival else "the line has no --manifest") in said
             dataset = Dataset(up(1, *rival).socket("w0"), tail="drop")
             dataset.load_state_dict(state)
             with pytest.raises(reshuffle.StateMismatch):
@@ -232,7 +232,8 @@ def test_a_launch_never_trains_on_the_samples_of_the_last_ones_view(site, corpus
     for flags, samples in [(other, rest), (one[:2], corpus), ([], corpus)]:
         train(machines := site.launch("ab", *one, *name, "--new-job", "--senders", 2), 0, chosen)
         finish(machines)
-        assert_refused_by_all(site.launch("ab", *flags, *name, command=["true"]), "--new-job")
+        refused = site.launch("ab", *flags, *name, command=["true"])
+        assert_refused_by_all(refused, "--new-job" if flags else "the line has no --manifest")
         train(machines := site.launch("ab", *flags, *name, "--new-job"), 0, samples)
         finish(machines)
 

@@ -113,6 +113,9 @@ class Life:
         for _ in range(2):
             is_disturbed = time.monotonic() < self.outage[0]
             done = run_reshuffle("corpus", launch.run, *words, *self.manifest)
+            if "give --highest-epoch" in done.stderr:  # A life begins beyond epoch 1, as a resumed job does.
+                highest = ["--highest-epoch", max(self.judge.released)]
+                done = run_reshuffle("corpus", launch.run, *words, *self.manifest, *highest)
             print(*words, "gives", done.returncode, done.stdout.strip(), done.stderr.strip())
             if done.returncode == 0:
                 return int(json.loads(done.stdout)["from_epoch"])
