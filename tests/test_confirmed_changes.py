@@ -851,6 +851,22 @@ def test_an_addition_after_a_rollback_on_new_machines_changes_no_epoch_that_was_
             assert len(keys_in(job, 1)) == len(released) + 8
 
 
+def test_a_job_that_is_stopped_as_an_epoch_begins_has_noted_it_in_a_slow_store(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    with serving(tmp_path / "kept") as server:
+        pinned[-1] = f"{server.url}/job"
+        server.interfere = lambda it: it.command == "PUT" and "reached" in it.path and time.sleep(1)
+        with up_in(tmp_path, "first", *pinned) as job:
+            for epoch in 0, 5:
+                released = keys_in(job, epoch)
+                assert noted_epochs(tmp_path) == [f"{epoch + 1}\n"]
+        with up_in(tmp_path, "new", *pinned) as job:
+            job.epoch(1)
+            job.command("corpus", "add", NEWS)
+            assert keys_in(job, 5) == released
+
+
 def test_an_addition_changes_no_epoch_that_other_machines_could_not_note(
     tmp_path: Path, pinned: list[object]
 ) -> None:

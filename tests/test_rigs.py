@@ -8,7 +8,16 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, Process, await_end, family, free_port, is_running, wait_and_kill_group
+from cluster import (
+    PATIENCE_S,
+    Process,
+    await_end,
+    command_line,
+    family,
+    free_port,
+    is_running,
+    wait_and_kill_group,
+)
 
 GIVES_AN_ID_TWICE = """
 import contextlib, pathlib, signal, subprocess, time
@@ -60,6 +69,16 @@ def test_a_process_ends_with_its_descendants_in_other_sessions():
         shell.stdout.readline()
         pids = shell.family()
     assert [is_running(pid) for pid in pids] == [False, False]
+
+
+def test_a_process_has_a_command_line_from_its_start_to_its_end():
+    """`Popen` returns within the `exec`."""
+    for _ in range(100):
+        with subprocess.Popen(["cat", "-"], stdin=subprocess.PIPE) as child:
+            assert command_line(child.pid) == ["cat", "-"]
+            child.stdin.close()
+            await_end([child.pid])
+            assert command_line(child.pid) == []
 
 
 def test_a_port_is_not_free_while_a_closed_connection_lingers_on_it(monkeypatch):

@@ -13,7 +13,17 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import TORCHRUN, await_end, family, free_port, is_running, output_of, wait_until, write_corpus
+from cluster import (
+    TORCHRUN,
+    await_end,
+    command_line,
+    family,
+    free_port,
+    is_running,
+    output_of,
+    wait_until,
+    write_corpus,
+)
 from launches import assert_refused_by_all, finish, train, write_as_the_first_release
 from test_bad_input import assert_refused
 from web_store import serving
@@ -154,7 +164,7 @@ def test_the_next_launch_kills_what_is_left_after_run_and_its_keeper_were_killed
     machine = site.start("a", command=[sys.executable, "-c", LEAVES_AN_ORPHAN])
     machine.await_line("ready")
     processes, keeper = machine.processes(), machine.nodes()["keep-command"]
-    [orphan] = [it for it in processes if Path(f"/proc/{it}/cmdline").read_text() == "sleep\x00600\x00"]
+    [orphan] = [it for it in processes if command_line(it) == ["sleep", "600"]]
     for number in (signal.SIGSTOP, signal.SIGKILL):
         machine.process.send_signal(number), keeper.send_signal(number)
     await_end(set(processes) - {orphan})

@@ -262,6 +262,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A trial and its job missed each other's drops](changes/two-schemes-under-one-name.md)
 - [Indexing anew brought an unnamed job's dropped samples back](changes/indexing-anew-brought-an-unnamed-jobs-drops-back.md)
 - [An addition changed epochs that were not noted](changes/an-addition-changed-epochs-that-were-not-noted.md)
+- [A job that stopped just after a release had not noted it](changes/a-release-came-before-its-note.md)
+- [A repeated change was refused for an earlier failure](changes/a-repeated-change-was-refused-for-an-earlier-failure.md)
 - [The batch script overrode a settings file](changes/the-batch-script-overrode-a-settings-file.md)
 - [Change files that could not be read counted as none](changes/unread-change-files-counted-as-none.md)
 - [A master vouched for a record that lacked a takedown](changes/a-master-vouched-for-a-record-that-lacked-a-takedown.md)

@@ -12,7 +12,15 @@ from .flags import describe_copy, drop_flags, flag, set_flag
 from .machines import Machine, Site
 from .network import Network
 from .patience import PATIENCE_S
-from .pids import Pid, await_end, family, is_running, longest_wait_for_a_core_s, peak_memory_bytes
+from .pids import (
+    Pid,
+    await_end,
+    command_line,
+    family,
+    is_running,
+    longest_wait_for_a_core_s,
+    peak_memory_bytes,
+)
 from .ports import free_port, launch_port
 from .processes import Process, Processes, output_of, run_reshuffle, status_at, wait_and_kill_group
 from .ranks import TORCH_VARIABLES, TORCHRUN, gloo_threads, let_gloo_finish, run_group, start_ranks, torchrun
@@ -36,6 +44,7 @@ __all__ = [
     "Site",
     "assert_whole",
     "await_end",
+    "command_line",
     "describe_copy",
     "drop_flags",
     "family",

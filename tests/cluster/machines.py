@@ -1,6 +1,5 @@
 """Machines that each type `reshuffle run`, on loopback."""
 
-import contextlib
 import json
 import select
 import subprocess
@@ -11,7 +10,7 @@ from typing import Any
 
 from .errors import GaveUp, RigError
 from .patience import PATIENCE_S
-from .pids import Pid
+from .pids import Pid, command_line
 from .ports import launch_port
 from .processes import Process, status_at
 from .ranks import TORCH_VARIABLES
@@ -50,10 +49,8 @@ class Machine:
         """{role: pid} of its nodes and its keeper."""
         nodes = {}
         for pid in self.processes()[1:]:
-            with contextlib.suppress(OSError):
-                argv = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-                if argv[0].endswith("/reshuffle"):
-                    nodes[argv[1]] = pid
+            if (argv := command_line(pid)) and argv[0].endswith("/reshuffle"):
+                nodes[argv[1]] = pid
         return nodes
 
     def signal_all(self, number: int) -> list[Pid]:

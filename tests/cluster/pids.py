@@ -8,6 +8,9 @@ from pathlib import Path
 
 from .waiting import wait_until
 
+# Among the kernel's flags of a process.
+_EXITING = 0x4
+
 
 class Pid(int):
     """The id of the process that has it now. Ids wrap within seconds, so it may soon be another test's."""
@@ -52,6 +55,20 @@ def is_running(pid: int) -> bool:
         return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
+
+
+def command_line(pid: int) -> list[str]:
+    """Empty once the process ends. The kernel shows none within an `exec` either, so this waits that out."""
+
+    def look() -> list[list[str]]:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if line := Path(f"/proc/{pid}/cmdline").read_text():
+                return [line.removesuffix("\0").split("\0")]
+            if not int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[6]) & _EXITING:
+                return []
+        return [[]]
+
+    return wait_until(look, f"process {pid} has begun its program")[0]
 
 
 def await_end(pids: Sequence[int]) -> None:

@@ -28,6 +28,7 @@ pub struct Errand {
     pub is_recorded: bool,
     /// The job takes in what they have beyond that.
     looks: bool,
+    began: Time,
 }
 
 #[derive(Default)]
@@ -40,7 +41,10 @@ pub struct ChangeKeeping {
     /// A ballot waits for that.
     is_awaited: bool,
     last_look: Option<(Time, Errand)>,
+    /// When the last errand ended and why, if it failed.
     failure: Option<(Time, String)>,
+    /// When that errand began.
+    last_began: Time,
     /// The name and order of the first record that this master has built on.
     found: Option<(Option<JobName>, JobId)>,
 }
@@ -57,6 +61,11 @@ impl ChangeKeeping {
 
     pub fn failure(&self) -> Option<&str> {
         self.failure.as_ref().map(|(_, cause)| cause.as_str())
+    }
+
+    /// An earlier failure says nothing, since the operator may have mended its cause.
+    pub fn has_failed_since(&self, time: Time) -> bool {
+        self.failure.is_some() && self.last_began > time
     }
 }
 
@@ -100,6 +109,7 @@ impl Master {
             needs_a_note: !self.may_be_first_at_home(),
             is_recorded,
             looks: mem::take(&mut self.keeping.wants_a_look),
+            began: now,
         })
     }
 
@@ -111,7 +121,7 @@ impl Master {
         outcome: Result<Option<JobSpec>, String>,
         out: &mut Outbox,
     ) {
-        self.has_news = true;
+        (self.has_news, self.keeping.last_began) = (true, errand.began);
         self.keeping.failure = outcome.as_ref().err().map(|cause| (now, cause.clone()));
         let Ok(found) = outcome else {
             self.keeping.wants_a_look |= errand.looks;
@@ -167,7 +177,7 @@ impl Master {
     pub(crate) fn awaited_change_files(&self) -> Option<String> {
         let cause = self.keeping.failure().unwrap_or("their store has yet to answer");
         let Some(place) = self.place_of_changes().filter(|_| self.keeping.is_awaited) else {
-            return self.awaited_takedowns();
+            return self.awaited_takedowns().or_else(|| self.awaited_note());
         };
         Some(format!("the change files beside {place}: {cause}"))
     }

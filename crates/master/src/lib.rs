@@ -14,6 +14,7 @@
 //! | `motions`, `roster` | what is put to a ballot |
 //! | `home` | where the job's manifest is |
 //! | `change_keeping` | when the change files are read and written |
+//! | `epoch_notes` | when a release waits for its note beside the manifest |
 //! | `takedown_watch` | when the manifest's takedowns are looked for, and what waits for that |
 //! | `advice`, `turned_away` | how it stands, and what an operator can do |
 //! | `wish`, `seals` | what an operator asks for; whether a master made a record |
@@ -27,6 +28,7 @@ mod config;
 mod council;
 mod courier;
 mod director;
+mod epoch_notes;
 mod home;
 pub mod identity;
 mod launch;
@@ -59,6 +61,7 @@ use self::{
     change_keeping::ChangeKeeping,
     council::{Council, News},
     director::{Director, Movement},
+    epoch_notes::EpochNotes,
     home::Home,
     launch::LaunchNotes,
     motions::Purpose,
@@ -70,6 +73,7 @@ pub use self::{
     change_keeping::Errand,
     config::{Expected, LinkFor, MasterConfig, difference},
     council::Ledger,
+    epoch_notes::NotedRelease,
     logbook::{Logbook, Saved},
     seals::Sealer,
     standby::Standby,
@@ -101,6 +105,7 @@ pub struct Master {
     indexing: fn() -> Option<Indexing>,
     home: Home,
     keeping: ChangeKeeping,
+    notes: EpochNotes,
     watch: TakedownWatch,
     /// What the ballot under way is for, once it has a proposal.
     proposed: Option<Purpose>,
@@ -149,6 +154,7 @@ impl Master {
             settings_to_found: None,
             indexing: || None,
             keeping: ChangeKeeping::default(),
+            notes: EpochNotes::default(),
             watch: TakedownWatch::default(),
             proposed: None,
             is_listed_first: false,

@@ -157,10 +157,9 @@ impl Master {
         if !self.may_decide() || self.council.excess_of_changes().is_some() {
             return None;
         }
-        let release = self
-            .director
-            .release_if_confirmed(now)
-            .filter(|_| self.is_settled() && self.may_release_past_takedowns(now));
+        let release = self.director.release_if_confirmed(now).filter(|_| self.is_settled());
+        let is_noted = self.may_release_past_the_note(now, release.as_ref().map(|it| &it.0));
+        let release = release.filter(|_| is_noted && self.may_release_past_takedowns(now));
         let (name, is_founding) = (self.council.job_name().cloned(), self.council.latest().is_none());
         let decided = match self.council.decisions_to_build_on() {
             Some(decided) => Decisions { name, ..decided },

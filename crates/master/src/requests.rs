@@ -174,10 +174,9 @@ impl Master {
             _ => false,
         };
         if is_done && awaits_the_files {
-            let (cause, patience) = match self.keeping.failure() {
-                None => ("its store is slow", CONFIRM_WITHIN),
-                Some(cause) => (cause, AWAIT_THE_HOLDERS_FOR),
-            };
+            let has_failed = self.keeping.has_failed_since(request.made_at);
+            let patience = if has_failed { AWAIT_THE_HOLDERS_FOR } else { CONFIRM_WITHIN };
+            let cause = self.keeping.failure().unwrap_or("its store is slow");
             return (waited >= patience).then(|| {
                 Order::Unconfirmed(format!(
                     "the job has it, but machines that are all new would not, since it is not yet kept beside \

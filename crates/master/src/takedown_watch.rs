@@ -228,7 +228,7 @@ impl Master {
     }
 
     /// Why no look tells whether there is a new takedown, if none does.
-    fn outage(&self, now: Time) -> Option<&str> {
+    pub(crate) fn outage(&self, now: Time) -> Option<&str> {
         let after_the_good = self.watch.good.as_ref().map_or(0, |it| it.0.number + 1);
         let oldest = self.watch.under_way.range(after_the_good..).next();
         // A master that was paused gives the store its time again.

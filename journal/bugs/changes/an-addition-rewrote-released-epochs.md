@@ -18,7 +18,7 @@ A tester of launches made an addition with `--on-disks-only`, went on without th
 
 To turn such a machine away was tried too. It stopped that launch, but also one with a spare that had been tried alone for two epochs, which must be able to join. The two have the same records: one with an addition from epoch T, and one without it that has released T. So no rule on records serves both.
 
-Still open: epochs that their machines could not note, because the store refused or was down until they ended, or because they ended within a moment of the release. New machines then read just what they would if those epochs had never been. Only holding each release for the write would close that, but a job may have a manifest that it cannot write beside, and no outage of that store may stop an epoch.
+Still open: epochs that their machines could not note, because the store refused or was down until they ended. ([A release now waits for its note](a-release-came-before-its-note.md) while the store takes those.) New machines then read just what they would if those epochs had never been. Only holding each release for the write would close that, but a job may have a manifest that it cannot write beside, and no outage of that store may stop an epoch.
 A trial refused an addition while the present launch's own epoch was not noted. The test passed, but only since its store still refuses, as it need not after an outage. And keys that may create files but not replace them could then add nothing after the second epoch began, with no rollback at all. It was undone.
 
 **Test.** `test_an_addition_after_a_rollback_changes_no_epoch_that_was_released` in `tests/test_corpus_changes.py`, and `test_other_machines_take_no_addition_until_they_know_how_far_the_job_has_come` in `tests/test_confirmed_changes.py`. Two tests had used these bugs to get a mismatch, and now add on machines with no `--manifest`.

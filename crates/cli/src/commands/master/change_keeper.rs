@@ -19,7 +19,7 @@ use reshuffle_wire::status::CorpusPaths;
 use super::epoch_keeper::EpochKeeper;
 
 pub struct ChangeKeeper {
-    epochs: EpochKeeper,
+    pub epochs: EpochKeeper,
     errands: Sender<Errand>,
     outcomes: Receiver<Outcome>,
     is_busy: bool,
@@ -31,9 +31,9 @@ struct Outcome {
 }
 
 impl ChangeKeeper {
-    pub fn start(paths: CorpusPaths) -> Self {
+    pub fn start(paths: CorpusPaths, wake: impl Fn() + Send + 'static) -> Self {
         let ((errands, to_do), (done, outcomes)) = (mpsc::channel::<Errand>(), mpsc::channel());
-        let (epochs, span) = (EpochKeeper::start(paths.clone()), tracing::Span::current());
+        let (epochs, span) = (EpochKeeper::start(paths.clone(), wake), tracing::Span::current());
         reshuffle_threads::spawn(move || {
             let _span = span.enter();
             let (mut logged, mut files) = (None, HashMap::new());
@@ -73,9 +73,7 @@ impl ChangeKeeper {
     /// Tells the master how the last errand has ended, and begins the next if one is due. It never blocks.
     /// Returns whether one has been under way.
     pub fn follow(&mut self, now: Time, master: &mut Master, out: &mut Outbox) -> bool {
-        if let Some(job) = master.committed() {
-            self.epochs.follow(job, master);
-        }
+        self.epochs.follow(master);
         let was_busy = self.is_busy;
         if let Ok(Outcome { errand, kept }) = self.outcomes.try_recv() {
             self.is_busy = false;

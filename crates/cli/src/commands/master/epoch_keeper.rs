@@ -1,12 +1,11 @@
-//! Notes beside the manifest how far the job has come. No release waits for that, so a store cannot stop the job.
+//! Notes beside the manifest how far the job has come. The master says which release a note is for, and waits for it.
 
 use std::{
-    sync::mpsc::{self, Receiver, Sender, TryRecvError},
-    thread,
+    sync::mpsc::{self, Receiver, RecvTimeoutError, Sender},
     time::Duration,
 };
 
-use reshuffle_master::Master;
+use reshuffle_master::{Master, NotedRelease};
 use reshuffle_plan::Epoch;
 use reshuffle_program::{kept_changes::copy_mark_of, pinning::ManifestPlace, reached::Reached};
 use reshuffle_wire::{record::Decisions, status::CorpusPaths};
@@ -17,8 +16,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 pub struct EpochKeeper {
     paths: CorpusPaths,
     notes: Sender<Note>,
-    /// The serial of the last release that it has seen, whether the job had a name, and its order seed and epoch offset.
-    seen: (u64, bool, Option<(u64, Epoch)>),
+    /// For each attempt, the note's release and whether it was written.
+    outcomes: Receiver<(Option<NotedRelease>, bool)>,
+    /// The last release that it has seen, whether the job had a name, and its order seed and epoch offset.
+    seen: (Option<NotedRelease>, bool, Option<(u64, Epoch)>),
     /// The record's place when it last looked.
     home: Option<String>,
     /// As in [`Note`].
@@ -28,6 +29,7 @@ pub struct EpochKeeper {
 }
 
 struct Note {
+    release: Option<NotedRelease>,
     place: ManifestPlace,
     own: Reached,
     /// The note of the job before it had a name. Its epochs count.
@@ -57,59 +59,74 @@ impl Note {
 }
 
 impl EpochKeeper {
-    pub fn start(paths: CorpusPaths) -> Self {
-        let (notes, to_write) = mpsc::channel();
-        reshuffle_threads::spawn(move || write_all(&to_write));
-        Self { paths, notes, seen: (0, false, None), home: None, start: None, was_unnamed: false }
+    /// `wake` is called when there is an outcome to deliver.
+    pub fn start(paths: CorpusPaths, wake: impl Fn() + Send + 'static) -> Self {
+        let ((notes, to_write), (done, outcomes)) = (mpsc::channel(), mpsc::channel());
+        reshuffle_threads::spawn(move || {
+            write_all(&to_write, |release, is_written| {
+                _ = done.send((release, is_written));
+                wake();
+            })
+        });
+        let seen = (None, false, None);
+        Self { paths, notes, outcomes, seen, home: None, start: None, was_unnamed: false }
     }
 
-    pub fn follow(&mut self, job: &Decisions, master: &Master) {
-        let (name, epoch) = (job.name.as_ref(), job.first_unreleased());
+    pub fn deliver(&self, master: &mut Master) {
+        self.outcomes.try_iter().for_each(|(release, is_written)| master.finish_note(release, is_written));
+    }
+
+    pub fn follow(&mut self, master: &mut Master) {
+        let (Some(job), release) = (master.committed(), master.release_to_note()) else { return };
         let order = job.spec.grid.as_ref().map(|grid| (grid.order_seed, grid.epoch_offset));
-        let seen = (job.serial(), name.is_some(), order);
+        let seen = (release, job.name.is_some(), order);
         if (seen, &job.home) == (self.seen, &self.home) {
             return;
         }
         (self.seen, self.home) = (seen, job.home.clone());
-        if let Some(first) = job.release.as_ref().filter(|it| it.serial == 1) {
+        if release.is_none_or(|it| it.serial == 1) {
             // Some programs count their epochs from 1.
-            self.start = Some(first.epoch).filter(|&it| it > job.spec.epoch_offset() + 1);
+            self.start = release.map(|it| it.epoch).filter(|&it| it > job.spec.epoch_offset() + 1);
         }
-        // The note is begun before the first release, so that a master which dies just after that has left one.
-        if job.spec.grid.is_some()
-            && copy_mark_of(&self.paths).is_none()
-            && let Some(place) = job.home.as_deref().and_then(ManifestPlace::recorded_as)
-        {
-            let own = Reached::of(&place, name, &job.spec);
-            let former = (self.was_unnamed && name.is_some()).then(|| Reached::of(&place, None, &job.spec));
-            // A URL means the same on every machine.
-            let needs_proof = matches!(place, ManifestPlace::Path(_)) && !master.may_be_first_at_home();
-            let as_found =
-                master.job_as_found().map(|(name, order)| Reached::of_order(&place, name.as_ref(), *order));
-            let proofs = needs_proof.then(|| as_found.into_iter().chain([own.clone()]).collect());
-            _ = self.notes.send(Note { place, own, former, epoch, start: self.start, proofs });
+        match self.note_for(job, release, master) {
+            Some(note) => _ = self.notes.send(note),
+            None => master.finish_note(release, true),
         }
+    }
+
+    /// A job has one before its first release too, since the note also shows that the place is its own.
+    fn note_for(&self, job: &Decisions, release: Option<NotedRelease>, master: &Master) -> Option<Note> {
+        let keeps_notes = job.spec.grid.is_some() && copy_mark_of(&self.paths).is_none();
+        let place = job.home.as_deref().filter(|_| keeps_notes).and_then(ManifestPlace::recorded_as)?;
+        let name = job.name.as_ref();
+        let own = Reached::of(&place, name, &job.spec);
+        let former = (self.was_unnamed && name.is_some()).then(|| Reached::of(&place, None, &job.spec));
+        let epoch = job.first_unreleased().max(release.map_or(0, |it| it.epoch.saturating_add(1)));
+        // A URL means the same on every machine.
+        let needs_proof = matches!(place, ManifestPlace::Path(_)) && !master.may_be_first_at_home();
+        let as_found =
+            master.job_as_found().map(|(name, order)| Reached::of_order(&place, name.as_ref(), *order));
+        let proofs = needs_proof.then(|| as_found.into_iter().chain([own.clone()]).collect());
+        Some(Note { release, place, own, former, epoch, start: self.start, proofs })
     }
 }
 
 /// Tries the latest note until it is written. A job that never changes need not be able to write there.
-fn write_all(notes: &Receiver<Note>) -> Option<()> {
+fn write_all(notes: &Receiver<Note>, report: impl Fn(Option<NotedRelease>, bool)) -> Option<()> {
     let (mut note, mut pause) = (notes.recv().ok()?, SHORTEST_PAUSE);
     loop {
-        match notes.try_recv() {
-            Ok(later) => note = later,
-            Err(TryRecvError::Disconnected) => return None,
-            Err(TryRecvError::Empty) => match note.write() {
-                Ok(()) => {
-                    thread::sleep(SHORTEST_PAUSE);
-                    (note, pause) = (notes.recv().ok()?, SHORTEST_PAUSE);
-                }
-                Err(error) => {
-                    tracing::debug!("cannot note the job's epoch beside --manifest: {error:#}");
-                    thread::sleep(pause);
-                    pause = LONGEST_PAUSE.min(2 * pause);
-                }
-            },
+        note = notes.try_iter().last().unwrap_or(note);
+        let outcome = note.write();
+        report(note.release, outcome.is_ok());
+        if let Err(error) = outcome {
+            tracing::debug!("cannot note the job's epoch beside --manifest: {error:#}");
+            match notes.recv_timeout(pause) {
+                Ok(later) => note = later,
+                Err(RecvTimeoutError::Timeout) => pause = LONGEST_PAUSE.min(2 * pause),
+                Err(RecvTimeoutError::Disconnected) => return None,
+            }
+        } else {
+            (note, pause) = (notes.recv().ok()?, SHORTEST_PAUSE);
         }
     }
 }

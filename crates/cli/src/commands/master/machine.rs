@@ -112,6 +112,7 @@ impl Machine for Running<'_> {
             poll_at = now + LOOK_AT_THREADS_EVERY;
         }
         self.looks.deliver(now, &mut self.master);
+        self.keeper.epochs.deliver(&mut self.master);
         poll_at = poll_at.min(self.master.poll(now, out));
         self.looks.begin_if_due(now, &mut self.master);
         if self.keeper.follow(now, &mut self.master, out) {

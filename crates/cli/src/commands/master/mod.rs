@@ -250,7 +250,8 @@ impl MasterNode {
         config.corpus.etcd_name.clone_from(&self.config.corpus.etcd_name);
         let is_in_doubt = config.job.is_none() && config.expected.corpus.is_none() && !self.knows_its_job;
         let needs_corpus_at = is_in_doubt.then(|| Instant::now() + AWAIT_A_RECORD_FOR);
-        let keeper = ChangeKeeper::start(config.corpus.clone());
+        let waker = network.waker();
+        let keeper = ChangeKeeper::start(config.corpus.clone(), move || _ = waker.wake());
         let waker = network.waker();
         let moving = Move::new(self.moved_from.clone(), config.corpus.clone());
         let looks = TakedownLooks::new(config.corpus.manifest.clone(), moving, move || _ = waker.wake());
@@ -260,6 +261,7 @@ impl MasterNode {
             Err(exit) => return exit,
         };
         master.report_indexing_by(reshuffle_program::progress::latest_indexing);
+        master.await_notes();
         if are_said_to_be_none() {
             master.expect_no_takedowns();
         }
