@@ -85,10 +85,21 @@ def no_cloud(tmp_path_factory):
 
 
 @pytest.fixture(scope="session", autouse=True)
-def _own_cache(tmp_path_factory):
+def _cache_of_shared_fixtures(tmp_path_factory):
     """The user's cache may hold manifests from an earlier run whose temporary folders had the same paths."""
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("user-cache")))
+        yield
+
+
+@pytest.fixture(autouse=True)
+def _own_cache(tmp_path_factory):
+    """An earlier test may have had the same `tmp_path`, and a drop erases from all that a cache holds."""
+    with (
+        tempfile.TemporaryDirectory(dir=tmp_path_factory.getbasetemp(), ignore_cleanup_errors=True) as cache,
+        pytest.MonkeyPatch.context() as monkeypatch,
+    ):
+        monkeypatch.setenv("XDG_CACHE_HOME", cache)
         yield
 
 

@@ -213,8 +213,14 @@ def marked_reader(kind, socket, **options):
 
 def save_apart(kind, folder, rank, socket):
     """Both have read into epoch 1, but only rank 1 has committed some of it."""
+
+    def marked(epoch):
+        if kind is EpochLoader:
+            reader.set_epoch(epoch)
+        return reader.marked()
+
     reader = marked_reader(kind, socket)
-    pairs = chain.from_iterable(reader.marked() for _ in range(2))
+    pairs = chain.from_iterable(map(marked, range(2)))
     reader.commit(list(islice(pairs, 18))[14 + 2 * rank][1])
     own = reader.state_dict()
     reader.gather()
