@@ -4,6 +4,7 @@ python -m benchmarks.machines.table DIR/JOB/records
 """
 
 import json
+import math
 import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -45,7 +46,7 @@ def describe(status: Line, lines: list[Line]) -> str:
     history = History(status, lines)
     if len(history.epochs) < 2:
         return ""
-    parts = [limits, under_the_cap, phases, requests, shares, last_machines]
+    parts = [limits, under_the_cap, limits_under_the_cap, phases, requests, shares, last_machines]
     return "\n".join(markdown(rows) for part in parts if len(rows := list(part(history))) > 1)
 
 
@@ -106,6 +107,21 @@ def under_the_cap(history: History) -> Iterator[list[str]]:
         ] or [0.0]
         parts = [idle_s[0], idle_s[-1] - idle_s[0], period_s - need_s - idle_s[-1]]
         figures = [all_bytes / 1e9, need_s, period_s, 100 * (period_s / need_s - 1), *parts]
+        yield [str(epoch.number), *(f"{it:.2f}" for it in figures)]
+
+
+def limits_under_the_cap(history: History) -> Iterator[list[str]]:
+    """A later epoch needs its bytes' time on the link, and a worker's intake at its machine's bare rate."""
+    columns = ["a worker's machine received, GB", "wrote", "read", "the most that one read"]
+    yield ["epoch", *columns, "the limit for the mean machine, s", "for the slowest, s", "period, s"]
+    rates = [it["loops"]["fill"]["bytes_per_s"] for it in history.bare.values()]
+    for epoch in history.epochs[1:] if history.cap else []:
+        spent = [history.growth(worker, epoch.began, epoch.released) for worker in history.hosts]
+        moved = [mean(it[f"{name}_bytes"] for it in spent) for name in ("received", "written", "read")]
+        link_s = epoch.figures["link_bytes"] * 8 / history.cap
+        limits_s = [max(link_s, moved[0] / pick(rates)) if rates else math.nan for pick in (mean, min)]
+        sizes = [*moved, max(it["read_bytes"] for it in spent)]
+        figures = [*(it / 1e9 for it in sizes), *limits_s, epoch.released - epoch.began]
         yield [str(epoch.number), *(f"{it:.2f}" for it in figures)]
 
 
