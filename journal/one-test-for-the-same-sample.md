@@ -23,6 +23,24 @@ So one path must also end in the other, and the two readings must differ. Under 
 | Stop until `corpus drop` names it | A launch that is refused has no master to ask |
 | Stop until it is taken down from `MANIFEST.added-ID` | Chosen. That command used to exit with 0 and bind no job. It now writes beside the job's manifest |
 
+## A new name and a new reading
+
+If both a file's name and its reading have changed, neither bytes nor times tie its rows to the old ones. We took it for another file, and [lost takedowns](bugs/changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md).
+
+The rule is now the third row's. If a file with a taken-down row has gone, and one of its size has come that is read in another way, that row is unclear. `index` has the corpus, so it settles unclear rows: it reads the new file with the old one's path, columns and types, and compares the row's hash. The answer goes into the note `found-*`.
+
+| option | outcome |
+|---|---|
+| Mark each row's new bytes | Built first, and kept, since it also finds copies in new shards. It cannot mark common bytes, and needs an `index` between the two changes |
+| A takedown that binds a row and no bytes | Not built. Rows would be lost if `index` died before writing it, and for a takedown that is made later, on another manifest |
+| Follow files from each manifest to the next | Not built. It needs every manifest in between, and under narrow columns different files look equal |
+| A hash of each file in the manifest | Not built. Stored manifests have none, and `--columns` reads only a part of a file |
+| Unclear, until `index` has read the file | Chosen. Without the note the job stops, so no fault brings the row back |
+
+**Cost,** not timed. Each new manifest reads such files once more, unless marks settle their rows. A job on a former manifest cannot have its files read, so it stops even if two sizes are equal by chance.
+
+**Left.** An added source is no version of the corpus, so nothing has "gone" from it, and among thousands of files some sizes are equal. There a row with a new name and new bytes counts as a new sample. So does one in a copy of a file that is still there.
+
 ## Manifests of 0.3.0
 
 We had expected "either hash" to settle these. It does only under the same key: a rename changes both the stored hash and the file's times.

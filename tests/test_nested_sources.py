@@ -5,8 +5,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from open_bugs import bug_shows
-from recipes import command
 from test_bad_input import assert_refused
 from test_corpus_lists import write
 from test_selection import indexed
@@ -21,15 +19,29 @@ def test_no_file_is_in_two_sources_unasked(folder: Path, inner: str) -> None:
     assert indexed(*sources, "--train-on=part/**")[0] == (3 if inner else 4)
 
 
-def test_no_link_puts_a_file_into_two_sources_unasked(folder: Path) -> None:
-    write(folder, {"web/a.jsonl": {"id": 1}, "books/b.jsonl": {"id": 2}})
-    (folder / "web/more").symlink_to(folder / "books")
+@pytest.mark.parametrize("ending", ["jsonl", "jpg"])
+@pytest.mark.parametrize("is_to_a_folder", [True, False])
+@pytest.mark.parametrize("other", ["books", "wiki"])
+def test_no_link_puts_a_file_into_two_sources_unasked(
+    folder: Path, ending: str, is_to_a_folder: bool, other: str
+) -> None:
+    write(folder, {f"web/a.{ending}": {"id": 1}, f"{other}/b.{ending}": {"id": 2}})
+    link, target = ("web/more", other) if is_to_a_folder else (f"web/more.{ending}", f"{other}/b.{ending}")
+    (folder / link).symlink_to(folder / target)
     assert indexed(folder / "web")[0] == 2
-    sources = [f"--source={it}={folder / it}" for it in ("web", "books")]
-    assert indexed(*sources, "--exclude=web/more")[0] == 2
-    done = command("index", *sources)
-    with bug_shows():
-        assert "twice" in done.stderr, done.stdout
+    sources = [f"--source={it}={folder / it}" for it in ("web", other)]
+    assert_refused(["index", *sources], "web", other, "twice")
+    assert [indexed(*sources, f"{flag}={link}")[0] for flag in ("--exclude", "--train-on")] == [2, 3]
+
+
+def test_two_sources_may_link_to_one_label_but_not_to_one_shard(folder: Path) -> None:
+    write(folder, {"blobs/label": b"7", "blobs/shard": {"id": 1}})
+    for name in "a", "b":
+        for blob, file in ("label", "labels/0.cls"), ("shard", "rows/0.jsonl"):
+            (folder / name / file).parent.mkdir(parents=True)
+            (folder / name / file).symlink_to(folder / "blobs" / blob)
+    assert indexed(*(f"--source={it}={folder / it}/labels" for it in "ab"))[0] == 2
+    assert_refused(["index", *(f"--source={it}={folder / it}/rows" for it in "ab")], "0.jsonl", "twice")
 
 
 def test_no_source_is_staged_inside_another(folder: Path) -> None:

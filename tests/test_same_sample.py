@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import json
 import os
 import re
 import shutil
@@ -24,11 +25,11 @@ TakeDown = Callable[[object, list[str]], str]
 Listing = Callable[[list[str]], Path]
 
 
-def save(path: Path, *, has_a_null: bool = True) -> None:
+def save(path: Path, *, has_a_null: bool = True, compression: str | None = "snappy") -> None:
     """pandas stores integers as floats if one is missing. Indexing undoes that once a shard has integers."""
     path.parent.mkdir(parents=True, exist_ok=True)
     columns = {"text": [f"{path.name} {it}" for it in range(4)], "year": [1, None if has_a_null else 2, 3, 4]}
-    pytest.importorskip("pandas").DataFrame(columns).to_parquet(path)
+    pytest.importorskip("pandas").DataFrame(columns).to_parquet(path, compression=compression)
 
 
 def place_named_in(error: str) -> str:
@@ -149,8 +150,96 @@ def test_a_row_whose_new_bytes_are_common_stays_down_in_a_renamed_file(
     output_of(*index, "--columns", "year")
     (folder / "0.parquet").rename(folder / "2.parquet")
     output_of(*index, "--columns", "year")
-    with bug_shows():
-        assert "2.parquet#1" not in visible(folder, manifest, columns=["year"])
+    assert visible(folder, manifest, columns=["year"]) == all_rows(1, 2) - {"2.parquet#1"}
+    save(folder / "3.parquet", has_a_null=False)
+    os.utime(folder / "2.parquet", (1e9, 1e9))
+    output_of(*index, "--columns", "year")
+    assert visible(folder, manifest, columns=["year"]) == all_rows(1, 2, 3) - {"2.parquet#1"}
+
+
+def all_rows(*shards: int) -> set[str]:
+    return {f"{shard}.parquet#{row}" for shard in shards for row in range(4)}
+
+
+@pytest.mark.parametrize("column", ["text", "year"])
+@pytest.mark.parametrize("is_renamed", [True, False])
+def test_index_reads_whether_a_new_file_is_a_renamed_one_with_other_columns(
+    folder: Path, take_down: TakeDown, column: str, is_renamed: bool
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(old := folder / "0.parquet", has_a_null=False, compression=None)
+    save(folder / "1.parquet", has_a_null=False)
+    output_of(*index)
+    take_down(manifest, ["0.parquet#1"])
+    save(new := folder / "2.parquet", has_a_null=False, compression=None)
+    assert new.stat().st_size == old.stat().st_size
+    old.replace(new) if is_renamed else old.unlink()
+    output_of(*index, "--columns", column)
+    left = all_rows(1, 2) - ({"2.parquet#1"} if is_renamed else set())
+    assert visible(folder, manifest, columns=[column]) == left
+
+
+def test_a_renamed_row_does_not_return_with_the_loss_of_a_note(folder: Path, take_down: TakeDown) -> None:
+    index = ["index", "--source", f"a={folder}", "--manifest", manifest := folder.with_name("job")]
+    save(folder / "0.parquet", has_a_null=False)
+    save(folder / "1.parquet", has_a_null=False)
+    output_of(*index)
+    take_down(manifest, ["a/0.parquet#1"])
+    (folder / "0.parquet").rename(folder / "2.parquet")
+    output_of(*index, "--columns", "year")
+    for note in manifest.parent.glob("job.found-*"):
+        note.unlink()
+    show = ["show", *index[1:], "--columns", "year", "--readers", 2, "--global-batch", 8, "--step", 0]
+    show += ["--epoch", 0, "--trust-flags"]
+    assert "run `reshuffle index`" in refusal(*show)
+    assert "1 of its samples are taken down" in command(*index, "--columns", "year").stderr
+    shown = map(json.loads, output_of(*show).splitlines())
+    assert [it["key"] for it in shown if it["dropped"]] == ["a/2.parquet#1"]
+
+
+def test_a_former_manifest_stops_at_a_row_that_was_taken_down_under_another_name_and_columns(
+    folder: Path, listing: Listing, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(folder / "0.parquet")
+    output_of(*index, "--view", "v", "--block", listing(["0.parquet#0"]))
+    (folder / "0.parquet").rename(folder / "1.parquet")
+    output_of(*index, "--columns", "text")
+    take_down(manifest, ["1.parquet#2"])
+    (folder / "1.parquet").rename(folder / "0.parquet")
+    with pytest.raises(reshuffle.Error) as error:
+        visible(folder, manifest, view="v")
+    take_down(place_named_in(str(error.value)), ["0.parquet#2"])
+    assert visible(folder, manifest, view="v") == {"0.parquet#1", "0.parquet#3"}
+
+
+def test_the_marks_of_new_bytes_cast_no_doubt_on_a_row_that_had_moved(
+    folder: Path, take_down: TakeDown
+) -> None:
+    def index(numbers: list[int], *flags: str) -> str:
+        write(folder, {"a.jsonl": rows(numbers).replace(b"{", b'{"lang": "de", ')})
+        return output_of("index", folder, "--manifest", manifest, *flags)
+
+    manifest = folder.with_name("job")
+    index([0, 1, 2, 3])
+    first = index([9, 0, 1, 2, 3]).split("give it --manifest ")[1].split()[0]
+    take_down(manifest, ["a.jsonl#2"])
+    output_of("index", folder, "--manifest", manifest, "--columns", "id")
+    assert manifest.with_name("job.takedown-2").exists()
+    write(folder, {"a.jsonl": rows([0, 1, 2, 3]).replace(b"{", b'{"lang": "de", ')})
+    assert ids_in(folder, Path(first)) == [0, 2, 3]
+
+
+def test_a_row_that_has_followed_new_columns_stops_jobs_once_it_is_rewritten(
+    folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    write(folder, {"a.jsonl": rows([0, 1, 2]).replace(b"{", b'{"lang": "de", ')})
+    output_of(*index)
+    take_down(manifest, ["a.jsonl#1"])
+    output_of(*index, "--columns", "id")
+    write(folder, {"a.jsonl": rows([0, 100, 2]).replace(b"{", b'{"lang": "de", ')})
+    assert '"a.jsonl#1"' in command(*index, "--columns", "id").stderr
 
 
 def test_equal_files_of_other_partitions_keep_their_rows(folder: Path, take_down: TakeDown) -> None:

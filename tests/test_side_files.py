@@ -77,6 +77,23 @@ def test_a_running_job_keeps_to_its_manifest_when_its_link_moves_on(
     assert code != 0 or keys_of(anew, 0) == set(rest)
 
 
+@pytest.mark.parametrize("link", ["of the file", "of its folder"])
+def test_a_running_job_heeds_a_takedown_through_its_link_after_that_has_moved_on(
+    up: Up, tmp_path: Path, folder: Path, samples: Samples, path: Path, take_down: TakeDown, link: str
+) -> None:
+    gone, *rest = samples
+    (shutil.copytree(folder, tmp_path / "grown") / "new.bin").write_bytes(b"new")
+    output_of("index", tmp_path / "grown", "--manifest", other := tmp_path / "v2/job")
+    for name, target in [("latest", path), ("next", other)]:
+        (tmp_path / name).symlink_to(target if link == "of the file" else target.parent)
+    given = tmp_path / ("latest" if link == "of the file" else "latest/job")
+    job = up(1, "--job", "ours", "--manifest", given, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    (tmp_path / "next").replace(tmp_path / "latest")
+    take_down(given, [gone])
+    assert keys_of(job, 1) == set(rest)
+
+
 def test_a_master_with_no_copy_of_the_manifest_notices_that_its_link_has_moved_on(
     tmp_path: Path, folder: Path, samples: Samples, path: Path
 ) -> None:

@@ -203,6 +203,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
 - [An addition took takedowns and views for samples](changes/an-addition-took-takedowns-for-samples.md)
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
+- [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
+- [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
 - [On WebDAV one takedown overwrote another, or left half a file](changes/webdav-overwrote-a-takedown.md)
 - [A link that moved on took a running job along](changes/a-link-took-a-job-along.md)
 - [The former manifest at a URL did not serve all jobs](changes/a-former-manifest-at-a-url-was-of-no-use.md)

@@ -58,6 +58,8 @@ pub trait Kind: PartialEq + Serialize + DeserializeOwned {
     const SERIES: &str;
     const CONTENT: &str;
     const IF_LOST: &str;
+    /// Whether the files beside a job's `--manifest` bind it even once that name has moved on to another manifest.
+    const BINDS_BY_THE_NAME: bool = false;
 
     fn is_valid(&self) -> bool;
 }
@@ -101,7 +103,10 @@ impl<E: Kind> Series<E> {
 
     /// If it succeeds, this has all that was written before it began. It reads only the files that have changed.
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
-        let (names, manifests) = self.course.follow()?;
+        let (mut names, manifests) = self.course.follow()?;
+        if E::BINDS_BY_THE_NAME {
+            names.splice(..0, self.course.given_besides(&names));
+        }
         if !names.iter().map(ToString::to_string).eq(self.names.iter().map(|it| it.manifest.to_string())) {
             self.version += u64::from(!self.names.is_empty());
             self.names = Vec::from_iter(names.into_iter().map(|it| ChangeFiles::beside(it, self.patience)));

@@ -38,9 +38,6 @@ impl Course {
         let typed =
             self.given.iter().map(ManifestPlace::through_links).collect::<Result<Vec<_>, _>>()?.concat();
         let now = Vec::from_iter(typed.iter().map(in_its_real_folder));
-        let is_among = |names: &[ManifestPlace], name: &ManifestPlace| {
-            names.iter().any(|it| it.to_string() == name.to_string())
-        };
         let (given, home) = (&self.given[0], &now[now.len() - 1]);
         let is_direct = now.len() == 1 && is_among(&now, given);
         let mut manifests = self.given.clone();
@@ -61,6 +58,11 @@ impl Course {
         Ok(([&self.earlier[..], &self.last].concat(), manifests))
     }
 
+    /// What the given names mean now, if none of these does. That is so once a link to their folder has moved on.
+    pub fn given_besides(&self, names: &[ManifestPlace]) -> Vec<ManifestPlace> {
+        self.given.iter().map(in_its_real_folder).filter(|it| !is_among(names, it)).collect()
+    }
+
     /// Whether the job's manifest is at this home, or was set aside from it. A place with none contradicts nothing at first.
     fn has_had_ours(&self, home: &ManifestPlace) -> Result<bool, CorpusError> {
         let Some(ours) = self.digest else { return Ok(true) };
@@ -73,6 +75,10 @@ impl Course {
             || home.set_aside_as(whole)?.exists()?
             || with_views.any(|it| it.find_beside(ours).is_some()))
     }
+}
+
+fn is_among(names: &[ManifestPlace], name: &ManifestPlace) -> bool {
+    names.iter().any(|it| it.to_string() == name.to_string())
 }
 
 /// No link lies on the way to a URL, so none needs its digest.

@@ -4,12 +4,13 @@
 use std::{collections::HashSet, env, path::Path, slice};
 
 use anyhow::{Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, quoted};
+use reshuffle_corpus::{CorpusError, Location, Manifest, Patience, Takedown, TakenSamples, quoted};
 use reshuffle_plan::{
     JobSpec, SampleId,
     grid::{Addition, SampleSet, TakenDrops},
 };
 
+pub use crate::takedowns_found::NO_NAME;
 use crate::{
     change_files::{ChangeFiles, CouldOverwrite, Kind, Series},
     indexing::outlasting_outages,
@@ -41,6 +42,7 @@ impl Kind for Takedown {
     const CONTENT: &str = "a takedown";
     const IF_LOST: &str = "let these keys read all files whose names begin with the manifest's, or put it back. If it is lost, \
          write {} into a file of that name and repeat that takedown";
+    const BINDS_BY_THE_NAME: bool = true;
 
     fn is_valid(&self) -> bool {
         self.is_valid()
@@ -51,6 +53,8 @@ impl Kind for Takedown {
 #[derive(Debug, thiserror::Error)]
 #[error("nothing was taken down, since {0}")]
 pub struct Refused(pub String);
+
+type Make = fn(&Manifest, SampleSet) -> Result<Takedown, CorpusError>;
 
 pub struct Takedowns {
     /// As the user has given it.
@@ -193,9 +197,10 @@ impl Takedowns {
     /// later takedown of its key has said so.
     fn samples_in(&self, whole: &Manifest, is_added: bool) -> Result<Vec<SampleSet>, CorpusError> {
         let all = self.all();
-        let found = find_all(&all, whole, &self.home)?;
+        let others = Vec::from_iter(self.places.iter().map(|it| it.manifest.clone()));
+        let found = find_all(&all, whole, &self.home, &others)?;
         for (number, TakenSamples { rewritten, .. }) in found.iter().enumerate() {
-            let open = rewritten.retaining(|&id| !found.iter().any(|it| it.samples.has(id)));
+            let open = rewritten.retaining(|&id| !found.iter().any(|it| it.settles(id)));
             let later = &all[number + 1..];
             // One on another manifest says nothing of an added sample, whose bytes stay as they were.
             let open = later
@@ -234,8 +239,8 @@ impl Takedowns {
         let remedy = match own {
             Some(_) => "repeat its takedown under just that key, with that file as --manifest",
             None => {
-                "if it is the same sample, repeat its takedown on this manifest. If it is a new one, give its file \
-                 another name, and index again"
+                "run `reshuffle index` if it has not said this itself. Then, if it is the same sample, repeat its \
+                 takedown on this manifest. If it is a new one, give its file another name, and index again"
             }
         };
         let now = own.map_or("now".into(), |place| format!("in {place}"));
@@ -269,7 +274,8 @@ impl Takedowns {
     /// The samples of the `whole` manifest that have the bytes of one of these, and are not taken down.
     pub fn other_copies(&self, whole: &Manifest, samples: &SampleSet) -> Result<SampleSet, CorpusError> {
         let copies = Takedown::copies_of(whole, samples)?;
-        let found = if copies.is_empty() { Vec::new() } else { find_all(&self.all(), whole, &self.home)? };
+        let found =
+            if copies.is_empty() { Vec::new() } else { find_all(&self.all(), whole, &self.home, &[])? };
         Ok(copies.retaining(|&id| !found.iter().any(|it| it.samples.has(id))))
     }
 
@@ -292,17 +298,17 @@ impl Takedowns {
     }
 
     /// Spares all who use this new manifest the search for the samples that were taken down from earlier ones.
-    pub fn carry_over_to(&self, whole: &Manifest) -> Result<()> {
-        note_all(&self.all(), whole, &self.home)
+    pub fn carry_over_to(&self, whole: &Manifest, corpus: &Location) -> Result<()> {
+        note_all(&self.all(), whole, &self.home, corpus)
     }
 
     /// Repeats on this new manifest the takedowns of rows that it reads as other bytes, so that later ones know those too.
     pub fn mark_new_bytes(&mut self, whole: &Manifest) -> Result<()> {
         let found =
-            Vec::from_iter(find_all(&self.all(), whole, &self.home)?.into_iter().map(|it| it.samples));
+            Vec::from_iter(find_all(&self.all(), whole, &self.home, &[])?.into_iter().map(|it| it.samples));
         let unmarked = Takedown::unmarked_among(&self.all(), whole, &SampleSet::union(&found))?;
         if !unmarked.is_empty() {
-            self.add(whole, &unmarked)?;
+            self.add_as(Takedown::repeating, whole, &unmarked)?;
         }
         Ok(())
     }
@@ -316,11 +322,15 @@ impl Takedowns {
 
     /// Returns how many of these samples of the `whole` manifest were not taken down yet, once the files durably have all.
     pub fn add(&mut self, whole: &Manifest, samples: &SampleSet) -> Result<usize> {
+        self.add_as(Takedown::of, whole, samples)
+    }
+
+    fn add_as(&mut self, make: Make, whole: &Manifest, samples: &SampleSet) -> Result<usize> {
         self.places.catch_up()?;
         let links = self.places.len() - 1;
-        let new = self.add_at(links, whole, samples)?;
+        let new = self.add_at(links, make, whole, samples)?;
         for link in 0..links {
-            match self.add_at(link, whole, samples) {
+            match self.add_at(link, make, whole, samples) {
                 Err(error) if is_read_only(&error) => {
                     logging::warning(&format!("{error:#}; so do not point that link at another manifest"));
                 }
@@ -338,7 +348,7 @@ impl Takedowns {
     }
 
     /// Each turn that does not end it has lost a number to another takedown.
-    fn add_at(&mut self, place: usize, whole: &Manifest, samples: &SampleSet) -> Result<usize> {
+    fn add_at(&mut self, place: usize, make: Make, whole: &Manifest, samples: &SampleSet) -> Result<usize> {
         let (files, mut draft, mut written) = (self.places.at(place), None::<Takedown>, 0);
         let mut earlier = Vec::new();
         files.try_the_store().map_err(|error| match error.is::<CouldOverwrite>() {
@@ -347,7 +357,7 @@ impl Takedowns {
         })?;
         loop {
             let unseen = Vec::from_iter(files.entries().skip(earlier.len()).map(|it| it.1));
-            earlier.extend(find_all(&unseen, whole, &self.home)?.into_iter().map(|it| it.samples));
+            earlier.extend(find_all(&unseen, whole, &self.home, &[])?.into_iter().map(|it| it.samples));
             // What is down only through another manifest's takedown has no mark of its key and bytes in this one.
             let own = files.entries().filter_map(|it| it.1.samples_in(whole.digest()));
             let marked = HashSet::<&SampleId>::from_iter(own.flat_map(|it| it.iter()));
@@ -363,7 +373,7 @@ impl Takedowns {
             written = not_down.len();
             let takedown = match draft.take().filter(|it| it.samples_in(whole.digest()) == Some(&new)) {
                 Some(same) => same,
-                None => Takedown::of(whole, new)?,
+                None => make(whole, new)?,
             };
             files.append(draft.insert(takedown))?;
         }

@@ -1,8 +1,12 @@
 //! To find a takedown's samples in a manifest that was indexed anew takes a pass over it. `reshuffle index` makes that
-//! pass once, and notes the ids in a file `MANIFEST.found-HASH`. A note that is missing or damaged costs only time.
+//! pass once, and notes the ids in a file `MANIFEST.found-HASH`. If a note is missing or damaged, the search is repeated.
+//! That has no corpus to read, so it leaves open the rows that `index` settled by reading.
 
 use anyhow::Result;
-use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, set_aside_extension};
+use reshuffle_corpus::{
+    CorpusError, Location, Manifest, Patience, Takedown, TakenSamples, set_aside_extension,
+};
+use reshuffle_plan::grid::SampleSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,6 +16,9 @@ use crate::{
     side_files::FOUND,
 };
 
+/// Stands for the name that each job gives an added source, so that its keys match no other manifest's.
+pub const NO_NAME: &str = ".";
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Note {
@@ -20,27 +27,44 @@ struct Note {
     found: TakenSamples,
 }
 
-/// As [`Takedown::find_all`], by the notes beside `home` where there are any.
+/// As [`Takedown::find_all`], by the notes beside `home` where there are any. A takedown may have been made on a
+/// manifest that lies `elsewhere`.
 pub fn find_all(
     takedowns: &[&Takedown],
     whole: &Manifest,
     home: &ManifestPlace,
+    elsewhere: &[ManifestPlace],
 ) -> Result<Vec<TakenSamples>, CorpusError> {
     let known = Vec::from_iter(takedowns.iter().map(|it| at_hand(it, whole, home)));
     let others = Vec::from_iter(takedowns.iter().zip(&known).filter(|it| it.1.is_none()).map(|it| *it.0));
-    let mut found = search(&others, whole, home)?.into_iter();
+    let open = |digest| {
+        let elsewhere = elsewhere.iter().filter(|it| it.to_string() != home.to_string());
+        [home].into_iter().chain(elsewhere).find_map(|it| open_by_digest(it, digest).transpose()).transpose()
+    };
+    let mut found = Takedown::find_all(&others, whole, &open, None)?.into_iter();
     Ok(known.into_iter().filter_map(|it| it.or_else(|| found.next())).collect())
 }
 
-/// Writes the notes that are missing, and those in which a former manifest may since have settled a sample.
-pub fn note_all(takedowns: &[&Takedown], whole: &Manifest, home: &ManifestPlace) -> Result<()> {
-    let lacks_a_note = |it: &&Takedown| at_hand(it, whole, home).is_none_or(|it| !it.rewritten.is_empty());
-    let takedowns = Vec::from_iter(takedowns.iter().copied().filter(lacks_a_note));
-    for (takedown, found) in takedowns.iter().zip(search(&takedowns, whole, home)?) {
+/// Writes the notes that are missing. It first searches again, and reads the `corpus`, for each takedown that leaves a
+/// sample open.
+pub fn note_all(
+    takedowns: &[&Takedown],
+    whole: &Manifest,
+    home: &ManifestPlace,
+    corpus: &Location,
+) -> Result<()> {
+    let found = find_all(takedowns, whole, home, &[])?;
+    let clear = SampleSet::union(found.iter().flat_map(|it| [&it.samples, &it.cleared]));
+    let (open, settled): (Vec<_>, Vec<_>) =
+        takedowns.iter().copied().zip(found).partition(|it| it.1.rewritten.iter().any(|&id| !clear.has(id)));
+    let write = |(takedown, found): (&Takedown, TakenSamples)| {
         let name = name_of(takedown, whole);
-        home.beside(&name).replace(&encode(&Note { name, found }))?;
-    }
-    Ok(())
+        home.beside(&name).replace(&encode(&Note { name, found }))
+    };
+    settled.into_iter().filter(|it| at_hand(it.0, whole, home).is_none()).try_for_each(write)?;
+    let open = Vec::from_iter(open.into_iter().map(|it| it.0));
+    let found = Takedown::find_all(&open, whole, &|digest| open_by_digest(home, digest), Some(corpus))?;
+    open.into_iter().zip(found).try_for_each(write)
 }
 
 /// Where `reshuffle index` keeps the manifest with this digest, once it has replaced it.
@@ -48,21 +72,16 @@ pub fn place_of_former(home: &ManifestPlace, digest: [u8; 32]) -> ManifestPlace 
     home.beside(&set_aside_extension(digest))
 }
 
-fn search(
-    takedowns: &[&Takedown],
-    whole: &Manifest,
-    home: &ManifestPlace,
-) -> Result<Vec<TakenSamples>, CorpusError> {
-    Takedown::find_all(takedowns, whole, &|digest| open_by_digest(home, digest))
-}
-
 /// The manifest at `home`, one that it has replaced, or that of an added source. It fails if a store does not tell.
 pub fn open_by_digest(home: &ManifestPlace, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
     let extensions = [set_aside_extension(digest), added_extension(digest)];
     let found = extensions.iter().zip(home.look(&extensions, Patience::Reports)?).filter(|it| it.1.is_some());
-    for place in found.map(|it| home.beside(it.0)).chain([home.clone()]) {
+    let places = found.map(|it| (home.beside(it.0), *it.0 == extensions[1]));
+    for (place, is_added) in places.chain([(home.clone(), false)]) {
         match place.open_privately() {
-            Ok(manifest) if manifest.digest() == digest => return Ok(Some(manifest)),
+            Ok(manifest) if manifest.digest() == digest => {
+                return Ok(Some(if is_added { manifest.added_as(NO_NAME) } else { manifest }));
+            }
             Err(error) if error.is_transient() || error.is_denied() => return Err(error),
             _ => {}
         }

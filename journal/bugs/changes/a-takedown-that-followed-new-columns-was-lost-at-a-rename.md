@@ -8,6 +8,6 @@
 
 **Fix.** `index` repeats the takedown on the new manifest for each row that is down with bytes that no mark has, and fails if it cannot.
 
-**What is left.** A row whose new bytes other rows have too, such as a bare label, gets no mark, which would take those down as well. It is still lost at a rename.
+That fix was not enough. A row whose new bytes other rows have too, such as a bare label, gets no mark, and was still lost. So was any row whose file was renamed before the first `index` with other columns. The cause was a guess: another name meant another file. [Now `index` reads the file](../../one-test-for-the-same-sample.md#a-new-name-and-a-new-reading).
 
-**Tests.** `test_a_row_stays_down_by_the_bytes_that_other_columns_gave_it` and `test_a_row_whose_new_bytes_are_common_takes_no_other_down` in `tests/test_same_sample.py`.
+**Tests.** `test_a_row_stays_down_by_the_bytes_that_other_columns_gave_it`, `test_a_row_whose_new_bytes_are_common_stays_down_in_a_renamed_file` and the three after it, in `tests/test_same_sample.py`.

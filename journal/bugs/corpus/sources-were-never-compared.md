@@ -8,6 +8,6 @@
 
 **Fix.** The staging folder is held to all sources. A file in two of them, or two widths, is a doubt.
 
-**Left.** Sources that share files only through a link inside one of them are not compared. `test_no_link_puts_a_file_into_two_sources_unasked` shows that.
+At first only sources with nested folders were compared, which missed a link from one into another. Now all local sources are, by where each file really lies. Two links to one plain file pass, since stores of blobs give all equal labels one target. That costs `index` one more `lstat` for each file of a mixture.
 
-**Tests.** The other tests of sources in `tests/test_nested_sources.py`.
+**Tests.** The tests of sources in `tests/test_nested_sources.py`.

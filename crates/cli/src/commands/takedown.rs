@@ -22,7 +22,7 @@ use reshuffle_program::{
     job_corpus::{JobManifests, added_extension},
     logging,
     pinning::ManifestPlace,
-    takedowns::{BEYOND_THE_CAP, MOST_KEYS, Refused, Takedowns},
+    takedowns::{BEYOND_THE_CAP, MOST_KEYS, NO_NAME, Refused, Takedowns},
 };
 
 use crate::run_argument::Unconfirmed;
@@ -96,8 +96,7 @@ fn open(place: ManifestPlace) -> Result<(ManifestPlace, Manifest)> {
     let text = place.to_string();
     let first = text.strip_suffix(&format!(".{}", added_extension(whole.digest())));
     Ok(match first.and_then(ManifestPlace::recorded_as) {
-        // Its keys lack the name that each job gives the source, so they must match no other manifest's.
-        Some(first) => (first, whole.added_as(".")),
+        Some(first) => (first, whole.added_as(NO_NAME)),
         None => (place, whole),
     })
 }

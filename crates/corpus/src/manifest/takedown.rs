@@ -1,5 +1,5 @@
 //! A takedown binds bytes: in any manifest it has the samples with the bytes that were taken down, and the same
-//! rows of unchanged files, however those are read.
+//! rows of the same files, however those are named and read.
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use reshuffle_plan::{SampleId, grid::SampleSet};
@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     read::Manifest,
-    sameness::{Likeness, Samples, Traits},
+    rereading::likeness_by_reading,
+    sameness::{Likeness, Samples, Traits, Unpaired},
 };
-use crate::CorpusError;
+use crate::{CorpusError, Location};
 
 const MARK_BYTES: usize = 16;
 
@@ -35,9 +36,18 @@ pub struct TakenSamples {
     /// These samples have the key or the row of a sample that was taken down, and bytes that the takedown's own manifest is
     /// not known to have. So each may be that sample in another encoding, or a new one.
     pub rewritten: SampleSet,
+    /// These have the key of a sample that [`Takedown::repeating`] has marked, and are shown to be others.
+    #[serde(default)]
+    pub cleared: SampleSet,
 }
 
-/// Hashes of a sample's key and of its bytes before compression.
+impl TakenSamples {
+    pub fn settles(&self, sample: SampleId) -> bool {
+        self.samples.has(sample) || self.cleared.has(sample)
+    }
+}
+
+/// Hashes of a sample's key and of its bytes before compression. In [`Takedown::repeating`], the key's bits are inverted.
 #[derive(Clone, Copy)]
 struct Mark {
     key: u64,
@@ -47,6 +57,14 @@ struct Mark {
 impl Mark {
     fn of(sample: &Traits) -> Self {
         Self { key: sample.key, content: sample.content.unwrap_or(sample.stored) }
+    }
+
+    fn has_the_key_of(self, sample: &Traits) -> bool {
+        self.key == sample.key || self.repeats_the_key_of(sample)
+    }
+
+    fn repeats_the_key_of(self, sample: &Traits) -> bool {
+        self.key == !sample.key
     }
 }
 
@@ -70,18 +88,10 @@ impl Taken<'_> {
     fn clues(&self) -> impl Iterator<Item = u64> + use<> {
         self.hashes().chain([self.mark.key]).chain(self.traits.and_then(|it| Some(it.row?.place)))
     }
-
-    /// For a sample that has none of its hashes.
-    fn likeness(&self, sample: &Traits) -> Likeness {
-        match self.traits.map_or(Likeness::Other, |it| it.likeness_by_row(sample)) {
-            Likeness::Other if self.mark.key == sample.key => Likeness::Unclear,
-            by_row => by_row,
-        }
-    }
 }
 
 fn clues_of(sample: &Traits) -> impl Iterator<Item = u64> + use<> {
-    sample.hashes().chain([sample.key]).chain(sample.row.map(|it| it.place))
+    sample.hashes().chain([sample.key, !sample.key]).chain(sample.row.map(|it| it.place))
 }
 
 /// Gives the whole manifest with this digest, if it is to be had.
@@ -90,6 +100,15 @@ pub type OpenByDigest<'a> = &'a dyn Fn([u8; 32]) -> Result<Option<Manifest>, Cor
 impl Takedown {
     /// `samples` are training samples of the `whole` manifest.
     pub fn of(whole: &Manifest, samples: SampleSet) -> Result<Self, CorpusError> {
+        Self::marking(whole, samples, Mark::of)
+    }
+
+    /// For samples that are down already, and have new bytes. Nobody has named their keys, so those cast no doubt.
+    pub fn repeating(whole: &Manifest, samples: SampleSet) -> Result<Self, CorpusError> {
+        Self::marking(whole, samples, |it| Mark { key: !it.key, ..Mark::of(it) })
+    }
+
+    fn marking(whole: &Manifest, samples: SampleSet, mark: fn(&Traits) -> Mark) -> Result<Self, CorpusError> {
         let all = Samples::of(whole);
         let taken = all.with_ids(&samples)?;
         let held_out = with_hashes_of(&taken, &all, whole.sizes().validation_ids())?;
@@ -97,7 +116,7 @@ impl Takedown {
         held_out.sort_unstable();
         held_out.dedup();
         let marks =
-            Vec::from_iter(taken.iter().map(Mark::of).map(|it| [it.key, it.content].map(u64::to_le_bytes)));
+            Vec::from_iter(taken.iter().map(mark).map(|it| [it.key, it.content].map(u64::to_le_bytes)));
         let marks = STANDARD.encode(marks.as_flattened().as_flattened());
         Ok(Self { manifest: whole.digest(), samples, marks, held_out })
     }
@@ -123,14 +142,16 @@ impl Takedown {
         self.manifest
     }
 
-    /// What the `whole` manifest has of each takedown. It may have been made before or after theirs.
+    /// What the `whole` manifest has of each takedown. It may have been made before or after theirs. Given its
+    /// `corpus`, this reads the files whose rows nothing else settles.
     pub fn find_all(
         takedowns: &[&Self],
         whole: &Manifest,
         open: OpenByDigest,
+        corpus: Option<&Location>,
     ) -> Result<Vec<TakenSamples>, CorpusError> {
         let all = Samples::of(whole);
-        let mut found = vec![(Vec::new(), Vec::new()); takedowns.len()];
+        let mut found = vec![(Vec::new(), Vec::new(), Vec::new()); takedowns.len()];
         // One manifest at a time, since each has tables of its files.
         for digest in FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest)) {
             // The marks say all about samples that are read in place.
@@ -143,6 +164,7 @@ impl Takedown {
             for it in &taken {
                 it.clues().for_each(|clue| by_clue.entry(clue).or_default().push(it));
             }
+            let unpaired = own_samples.as_ref().map(|own| Unpaired::between(own, &all)).unwrap_or_default();
             let mut doubtful = Vec::new();
             for sample in
                 all.matching(all.all_ids(), |it, _| clues_of(it).any(|it| by_clue.contains_key(&it)))?
@@ -152,11 +174,16 @@ impl Takedown {
                 for it in alike {
                     if it.hashes().any(|hash| sample.hashes().any(|it| it == hash)) {
                         found[it.takedown].0.push(sample.id);
-                    } else if let likeness @ (Likeness::Same | Likeness::Unclear) = it.likeness(&sample) {
-                        doubtful.push((it, sample, likeness));
+                        continue;
+                    }
+                    let by_row =
+                        it.traits.map_or(Likeness::Other, |it| it.likeness_by_row(&sample, &unpaired));
+                    if by_row != Likeness::Other || it.mark.has_the_key_of(&sample) {
+                        doubtful.push((*it, sample, by_row));
                     }
                 }
             }
+            corpus.map_or(Ok(()), |corpus| settle_by_reading(corpus, &mut doubtful))?;
             // One whose bytes the takedown's own manifest has too is that other sample, such as a row that has moved up.
             let samples = Vec::from_iter(doubtful.iter().map(|it| it.1));
             let own = if own.is_none() && !samples.is_empty() { open(digest)? } else { own.clone() };
@@ -164,21 +191,25 @@ impl Takedown {
             if let Some(own) = own.as_ref().filter(|_| !samples.is_empty()).map(Samples::of) {
                 others.extend(with_hashes_of(&samples, &own, own.all_ids())?.iter().flat_map(Traits::hashes));
             }
-            for (it, sample, likeness) in doubtful {
+            for (it, sample, by_row) in doubtful {
                 let is_another = sample.hashes().any(|it| others.contains(&it));
-                match likeness {
-                    Likeness::Same if it.mark.key == sample.key || !is_another => {
-                        found[it.takedown].0.push(sample.id)
+                let (down, rewritten, cleared) = &mut found[it.takedown];
+                match by_row {
+                    Likeness::Same if it.mark.has_the_key_of(&sample) || !is_another => down.push(sample.id),
+                    _ if is_another => {
+                        cleared.extend(it.mark.repeats_the_key_of(&sample).then_some(sample.id))
                     }
-                    _ if is_another => {}
-                    _ => found[it.takedown].1.push(sample.id),
+                    Likeness::Other if it.mark.key != sample.key => {}
+                    _ => rewritten.push(sample.id),
                 }
             }
         }
-        let sets = |(samples, rewritten): (Vec<SampleId>, Vec<SampleId>)| TakenSamples {
-            samples: samples.into_iter().collect(),
-            rewritten: rewritten.into_iter().collect(),
-        };
+        let sets =
+            |(samples, rewritten, cleared): (Vec<SampleId>, Vec<SampleId>, Vec<SampleId>)| TakenSamples {
+                samples: samples.into_iter().collect(),
+                rewritten: rewritten.into_iter().collect(),
+                cleared: cleared.into_iter().collect(),
+            };
         Ok(found.into_iter().map(sets).collect())
     }
 
@@ -243,6 +274,20 @@ impl Takedown {
         };
         bytes.as_chunks().0.as_chunks().0.iter().map(mark).collect()
     }
+}
+
+/// Each sample comes with its likeness by row to the one that was taken down.
+fn settle_by_reading(
+    corpus: &Location,
+    doubtful: &mut [(&Taken, Traits, Likeness)],
+) -> Result<(), CorpusError> {
+    let open =
+        doubtful.iter_mut().filter(|it| it.2 == Likeness::Unclear).filter_map(|(taken, sample, by_row)| {
+            Some(((taken.traits.filter(|it| it.is_read_unlike(sample))?, *sample), by_row))
+        });
+    let (pairs, verdicts): (Vec<_>, Vec<_>) = open.unzip();
+    verdicts.into_iter().zip(likeness_by_reading(corpus, &pairs)?).for_each(|(old, new)| *old = new);
+    Ok(())
 }
 
 fn with_hashes_of<'a>(
