@@ -258,7 +258,9 @@ def test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs(clea
     set_flag(cluster, name, "--dir", disk / name)
     fill_btrfs(disk)
     cluster.restart(name)
-    assert_is_released(cluster, range(1, 4))
+    for epoch in 1, 2, 3:
+        assert_is_released(cluster, [epoch])
+        fill_btrfs(disk)  # One block that comes free late would serve every save.
 
 
 def test_a_job_with_no_spare_goes_on_after_a_drop_on_a_full_disk(cleanup, up, tmp_path):

@@ -363,6 +363,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new master named a step that does not exist](masters/a-step-to-the-start-of-epoch-0.md)
 - [A standby repeated a launch that a silent master had begun](masters/a-standby-repeated-a-launch.md)
 - [A change of members that had given up undid a later one](masters/a-delayed-change-undid-a-later-one.md)
+- [A master that hung up could crash etcd](masters/a-master-could-crash-etcd.md)
 
 ## Launches
 
@@ -604,3 +605,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [A test measured a release's write with empty figures](tests/a-test-measured-empty-figures.md)
 - [A test of a slow disk was too quick under load](tests/a-test-of-a-slow-disk-was-too-quick.md)
+- [Tests that failed by chance](tests/tests-that-failed-by-chance.md)

@@ -8,7 +8,7 @@ use std::{
 
 use crossbeam_channel::{Sender, bounded};
 use reshuffle_wire::{claim::LaunchClaim, control::LaunchId};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{
     ANSWER_WITHIN, Etcd, Leader,
@@ -125,10 +125,13 @@ fn keep_alive(etcd: &Etcd, id: u64) -> Result<Option<Renewal>, String> {
     if parse_u64(&answer["result"]["TTL"]) == 0 {
         return Ok(None);
     }
-    let reads =
-        [&etcd.leader_key, &etcd.launch_key].map(|key| json!({ "request_range": { "key": to_base64(key) } }));
-    let answer = etcd.gateway.call("kv/txn", &json!({ "success": reads }), RENEW_WITHIN)?;
-    let [leader, launch] = [0, 1].map(|at| &answer["responses"][at]["response_range"]["kvs"][0]);
+    // The two keys are neighbours. A transaction that only reads crashes etcd 3.5.0 to 3.5.4 if its client hangs up.
+    let both = json!({ "key": to_base64(&etcd.launch_key), "range_end": to_base64(format!("{}\0", etcd.leader_key)) });
+    let answer = etcd.gateway.call("kv/range", &both, RENEW_WITHIN)?;
+    let [leader, launch] = [&etcd.leader_key, &etcd.launch_key].map(|key| {
+        let mut pairs = answer["kvs"].as_array().into_iter().flatten();
+        pairs.find(|it| it["key"] == to_base64(key)).unwrap_or(&Value::Null)
+    });
     Ok((parse_u64(&leader["lease"]) == id).then(|| Renewal { claim: claim_in(&launch["value"]) }))
 }
 

@@ -1,0 +1,30 @@
+# Tests that failed by chance
+
+**Found by** CI, and by runs with 16 to 24 pytest workers on 7 cores, in random order.
+
+## The product was at fault
+
+| test | cause |
+|---|---|
+| `test_other_machines_take_no_addition_until_they_know_how_far_the_job_has_come` | [A release came before its note](../changes/a-release-came-before-its-note.md) |
+| `test_a_change_is_confirmed_only_once_it_is_kept` | [A repeated change was refused for an earlier failure](../changes/a-repeated-change-was-refused-for-an-earlier-failure.md) |
+| any test that stops a job with etcd | [A master could crash etcd](../masters/a-master-could-crash-etcd.md) |
+
+## The test was at fault
+
+**`test_a_former_head_that_lacks_an_additions_manifest_leaves_the_corpus_to_another`** saw a machine's sender and worker, and not its master. Our first guess was that the master had yet to start, but `run` starts it before those. The rig told nodes by `/proc/PID/cmdline`, which is empty in the second half of an `exec`, when the parent has already gone on. Under load it was empty just after 6 of 300 starts. The rig now waits that out, for every test that lists a machine's nodes.
+
+**All tests of a pytest worker shared one cache.** A test that passes gives its `tmp_path` up, so the next may get the same path, and found its manifests. Each now has its own.
+
+## Not explained
+
+**`test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs[w0]`** is expected to fail, and once passed. One free block would be enough for that. None appeared in these trials under load:
+
+| guess | runs |
+|---|---|
+| load alone | 40 |
+| a commit frees room | 14, with a sync every 0.3 s |
+| the fill misses a block | 400 fills |
+| the worker cuts a data file that has several extents, or cuts it while a master or sender is paused | 16, and it cut nothing |
+
+The test now fills the disk again after each epoch, so a block that comes free late serves only one of three.
