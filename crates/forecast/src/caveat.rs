@@ -346,10 +346,9 @@ impl Model {
 fn bytes_of_a_plain_step(job: &Job) -> f64 {
     let (sizes, workers) = (&job.spec.sizes, job.members.count());
     let owners = cycle_epochs(&job.spec, &job.members).min(workers);
-    let plain = |sample: u64| Broadcast {
-        samples: [SampleId(sample)][..].into(),
-        packets: [1][..].into(),
-        receivers: (0..owners).map(|owner| (sample as u32 * owners + owner) % workers).collect(),
+    let plain = |sample: u64| {
+        let receivers = (0..owners).map(|owner| (sample as u32 * owners + owner) % workers);
+        Broadcast::plain(SampleId(sample), receivers.collect())
     };
     let (mut bundle, mut meter) = (Bundle::new(sizes), TrafficMeter::new(job));
     let mut sent = Vec::from_iter((0..sizes.samples()).filter_map(|sample| bundle.add(plain(sample))));

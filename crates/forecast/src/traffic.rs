@@ -37,6 +37,8 @@ pub(crate) struct Traffic {
     pub repair: f64,
     /// On the port of an average worker.
     pub port: f64,
+    /// What relays cut out for the takers of halves, for all of them together.
+    pub cut: f64,
     /// What senders read from the corpus.
     pub read_samples: f64,
     pub read_bytes: f64,
@@ -49,6 +51,7 @@ impl Traffic {
             payload: self.payload * factor,
             repair: self.repair * factor,
             port: self.port * factor,
+            cut: self.cut * factor,
             read_samples: self.read_samples * factor,
             read_bytes: self.read_bytes * factor,
         }
@@ -65,6 +68,7 @@ impl Add for Traffic {
             payload,
             repair: self.repair + other.repair,
             port: self.port + other.port,
+            cut: self.cut + other.cut,
             read_samples: self.read_samples + other.read_samples,
             read_bytes: self.read_bytes + other.read_bytes,
         }
@@ -157,17 +161,14 @@ impl<'a> TrafficMeter<'a> {
         }
     }
 
-    pub fn broadcast(&mut self, Broadcast { samples, packets, receivers }: &Broadcast) -> Traffic {
-        let traffic = self.group_traffic(
-            samples,
-            packets,
-            receivers.len(),
-            self.addresses.receivers(receivers),
-            Purpose::Stream,
-        );
-        let addressed = receivers.len() as f64 / f64::from(self.job.members.count());
+    pub fn broadcast(&mut self, broadcast: &Broadcast) -> Traffic {
+        let (Broadcast { samples, packets, receivers, .. }, to) =
+            (broadcast, self.addresses.receivers_of(broadcast));
+        let traffic = self.group_traffic(samples, packets, receivers.len(), to, Purpose::Stream);
+        let workers = f64::from(self.job.members.count());
+        let addressed = receivers.len() as f64 / workers;
         let port_share = self.multicast.as_ref().map_or(addressed, |meter| meter.port_share(receivers));
-        Traffic { port: traffic.link * port_share, ..traffic }
+        Traffic { port: traffic.link * port_share - traffic.cut / workers, ..traffic }
     }
 
     /// One sample that a worker asks for by itself. It goes to the asker's whole address.
@@ -230,12 +231,11 @@ impl<'a> TrafficMeter<'a> {
         purpose: Purpose,
     ) -> Traffic {
         self.describe(samples, packets);
-        let mut envelope = Envelope { to, purpose, payload_bytes: 0 };
         let read =
             || bits(packets.iter().fold(0, |all, packet| all | packet)).map(|it| self.header.labels[it].size);
         let (read_samples, read_bytes) = (read().count() as f64, read().sum::<u64>() as f64);
-        let sent =
-            (0..self.header.stripes()).map(|stripe| self.stripe_traffic(stripe, receivers, &mut envelope));
+        let sent = (0..self.header.stripes())
+            .map(|stripe| self.stripe_traffic(stripe, receivers, to.clone(), purpose));
         Traffic { read_samples, read_bytes, ..sent.sum() }
     }
 
@@ -248,20 +248,21 @@ impl<'a> TrafficMeter<'a> {
         self.header = Header::new(labels, packets.into(), 0);
     }
 
-    fn stripe_traffic(&mut self, stripe: u32, receivers: usize, envelope: &mut Envelope) -> Traffic {
+    fn stripe_traffic(&mut self, stripe: u32, receivers: usize, to: Receivers, purpose: Purpose) -> Traffic {
         self.header.stripe = stripe;
         self.written.clear();
         self.header.write(&mut self.written);
         let KeyBytes { first, later } = self.job.key_bytes;
         let key_bytes = first + later * (self.header.labels.len() - 1) as f64;
         let payload = self.header.payload_bytes();
-        envelope.payload_bytes = payload as u32;
         let block_bytes = self.written.len() + key_bytes as usize + payload;
         let sharding = if self.job.loss > 0.0 {
             Sharding::of(block_bytes)
         } else {
             Sharding::for_lossless_link(block_bytes, block_bytes - payload)
         };
+        let envelope =
+            Envelope { to: to.for_block(sharding, payload), purpose, payload_bytes: payload as u32 };
         if let Some(multicast) = &self.multicast {
             let (sent, repair) = if envelope.purpose == Purpose::Fetch {
                 let message_bytes = self.message_head_bytes + sharding.framed_bytes();
@@ -295,7 +296,9 @@ impl<'a> TrafficMeter<'a> {
             repair = frames * (envelope_bytes + sharding.header_bytes() + sharding.shard_bytes) as f64
                 + receivers as f64 * unheard / (1.0 - unheard) * sent;
         }
-        Traffic { link: sent + repair, payload: payload as f64, repair, ..Traffic::default() }
+        let halves = (0..receivers).filter_map(|place| envelope.to.half_for(place));
+        let cut = halves.map(|half| (payload - self.header.packet_ranges()[half].len()) as f64).sum();
+        Traffic { link: sent + repair, payload: payload as f64, repair, cut, ..Traffic::default() }
     }
 }
 

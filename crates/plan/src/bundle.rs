@@ -60,7 +60,7 @@ impl<'a> Bundle<'a> {
 }
 
 /// Returns how many samples the bundle then has.
-fn join(open: &mut Option<Broadcast>, Broadcast { samples, packets, receivers }: Broadcast) -> usize {
+fn join(open: &mut Option<Broadcast>, Broadcast { samples, packets, receivers, .. }: Broadcast) -> usize {
     let open = open.get_or_insert_default();
     if !matches!(samples[..], [sample] if open.samples.contains(&sample)) {
         let before = open.samples.len();

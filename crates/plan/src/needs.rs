@@ -83,11 +83,13 @@ pub struct Broadcast {
     pub samples: SmallVec<[SampleId; 4]>,
     pub packets: SmallVec<[Mask; 4]>,
     pub receivers: SmallVec<[WorkerIx; 8]>,
+    /// If there are two packets: for each, the receivers that use no other, with a bit for each place in their list.
+    pub takers_of_half: [Mask; 2],
 }
 
 impl Broadcast {
-    pub(crate) fn plain(sample: SampleId, receivers: SmallVec<[WorkerIx; 8]>) -> Self {
-        Self { samples: smallvec![sample], packets: smallvec![1], receivers }
+    pub fn plain(sample: SampleId, receivers: SmallVec<[WorkerIx; 8]>) -> Self {
+        Self { samples: smallvec![sample], packets: smallvec![1], receivers, ..Self::default() }
     }
 }
 
@@ -228,7 +230,7 @@ impl StorageMap {
         let workers = receivers.iter().map(|receiver| receiver.worker).collect();
         if receivers == group.receivers {
             let (samples, packets) = (group.samples.clone(), group.packets.clone());
-            return Some(Broadcast { samples, packets, receivers: workers });
+            return Some(Broadcast { samples, packets, receivers: workers, ..Broadcast::default() });
         }
 
         let wanted = receivers.iter().fold(0, |all, receiver| all | receiver.wants);
@@ -248,6 +250,7 @@ impl StorageMap {
             samples: bits(used).map(|bit| group.samples[bit]).collect(),
             packets: packets.into_iter().map(renumber).collect(),
             receivers: workers,
+            ..Broadcast::default()
         })
     }
 }
@@ -328,8 +331,7 @@ mod tests {
         let mut map = map(Needs::NOTHING);
         assert_eq!(map.adapt(&ring()), None);
         map.set(3, Needs { wanted: Wanted::Only(vec![12.into()]), ..Needs::NOTHING });
-        let plain =
-            Broadcast { samples: smallvec![SampleId(12)], packets: smallvec![1], receivers: smallvec![3] };
+        let plain = Broadcast::plain(SampleId(12), smallvec![3]);
         assert_eq!(map.adapt(&ring()), Some(plain));
     }
 

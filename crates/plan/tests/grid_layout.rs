@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshuffle_plan::{
-    Broadcast, Cast, DiskLimit, DiskPlan, Epoch, Itinerary, JobSpec, Layout, Leg, Membership, RecordId,
+    Broadcast, Cast, DiskLimit, DiskPlan, Epoch, Itinerary, JobSpec, Layout, Leg, Mask, Membership, RecordId,
     Route, SEGMENTS, SchemeKind, SendingOrder, SizeProfile, StorageMap, Stream, grid::Source, layout, solve,
 };
 
@@ -13,6 +13,8 @@ struct Job {
     spec: JobSpec,
     layout: Box<dyn Layout>,
     disks: Vec<Vec<RecordId>>,
+    /// The packets that all workers together have been sent.
+    heard: usize,
     order: SendingOrder,
 }
 
@@ -30,7 +32,7 @@ fn spec(samples: u64, readers: u32, spare: f64) -> JobSpec {
 impl Job {
     fn new(spec: JobSpec, workers: usize) -> Self {
         let layout = layout(&spec, &Membership::numbered(workers).unwrap());
-        Self { spec, layout, disks: vec![Vec::new(); workers], order: SendingOrder::Any }
+        Self { spec, layout, disks: vec![Vec::new(); workers], heard: 0, order: SendingOrder::Any }
     }
 
     /// Checks that each sample of each slice is on its disk at the end of some leg.
@@ -65,7 +67,12 @@ impl Job {
         for segment in 0..SEGMENTS {
             self.layout.broadcasts(&map, route, self.order, segment, &mut |block| {
                 cost.sent += block.packets.len();
-                block.receivers.iter().for_each(|&worker| receive(&mut plans[worker as usize], &block));
+                for (place, &worker) in block.receivers.iter().enumerate() {
+                    let half = block.takers_of_half.iter().position(|takers| takers >> place & 1 == 1);
+                    let packets = half.map_or(&block.packets[..], |half| &block.packets[half..=half]);
+                    self.heard += packets.len();
+                    receive(&mut plans[worker as usize], &block, packets);
+                }
             });
         }
         for (plan, disk) in plans.iter_mut().zip(&mut self.disks) {
@@ -82,7 +89,7 @@ impl Job {
     }
 }
 
-fn receive(plan: &mut DiskPlan, block: &Broadcast) {
+fn receive(plan: &mut DiskPlan, block: &Broadcast, packets: &[Mask]) {
     let cast = Cast(std::array::from_fn(|at| block.samples.get(at).copied()));
     let awaited = || {
         block
@@ -93,7 +100,7 @@ fn receive(plan: &mut DiskPlan, block: &Broadcast) {
     };
     let can_make = |&(want, ref uses): &(RecordId, Vec<RecordId>)| {
         let held = uses.iter().filter(|&&it| plan.holds(it)).filter_map(|&it| cast.mask_of(it));
-        let terms = Vec::from_iter(block.packets.iter().copied().chain(held));
+        let terms = Vec::from_iter(packets.iter().copied().chain(held));
         cast.mask_of(want).and_then(|mask| solve(&terms, mask)).is_some()
     };
     let made = match block.samples[..] {
@@ -109,6 +116,20 @@ fn store(plan: &mut DiskPlan, record: RecordId) {
     if plan.make_room(record, SIZE).is_some() {
         plan.stored(record, SIZE);
         assert!(plan.used_bytes() <= plan.budget_bytes());
+    }
+}
+
+/// With both packets of a tick for every seat that hears either, these were 1.49 at a spare of 2, and 1.37 at 1.
+#[test]
+fn a_worker_hears_little_more_than_a_packet_for_each_sample_of_its_slice() {
+    for spare in [0.25, 1.0, 2.0, 3.0, 5.0] {
+        let (samples, mut job) = (120 * 240, Job::new(spec(120 * 240, 120, spare), 120));
+        job.epoch(Stream::Fill, 0);
+        let before = job.heard;
+        assert_eq!(job.epoch(Stream::Step, 1).fetched, 0);
+        let slices = (job.heard - before) as f64 / samples as f64;
+        eprintln!("{spare} {slices}");
+        assert!(slices < 1.12, "{slices} slices at a spare of {spare}");
     }
 }
 

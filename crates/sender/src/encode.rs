@@ -243,9 +243,10 @@ impl Encoder {
         let mut messages = self.buffers.share(buffer);
         batch.encoded.reserve_exact(made.len());
         for (block, (id, item)) in blocks.iter().zip(made) {
+            let to = item.to.for_block(block.layout.sharding, block.payload_bytes() as usize);
             batch.encoded.push(EncodedBlock {
                 block: SentBlock::framed(id, block.layout.sharding, messages.split_to(kept_bytes(block))),
-                item,
+                item: Item { to, ..item },
                 stripe: block.layout.header.stripe,
                 mtu: batch.mtu,
                 payload_bytes: block.payload_bytes(),

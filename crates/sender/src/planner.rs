@@ -242,6 +242,7 @@ impl Tables {
     }
 }
 
-fn item_of(Broadcast { samples, packets, receivers }: Broadcast, addresses: &AddressBook) -> Item {
-    Item { span: None, samples, packets, to: addresses.receivers(&receivers) }
+fn item_of(broadcast: Broadcast, addresses: &AddressBook) -> Item {
+    let to = addresses.receivers_of(&broadcast);
+    Item { span: None, samples: broadcast.samples, packets: broadcast.packets, to }
 }

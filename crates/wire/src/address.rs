@@ -4,9 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use reshuffle_plan::{Membership, WorkerIx};
+use reshuffle_plan::{Broadcast, Mask, Membership, WorkerIx};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::{frame::Sharding, half::is_worth_halving};
 
 /// Travels as a varint, of seven bits a byte.
 pub type Address = u32;
@@ -29,17 +31,48 @@ pub fn aliases(address: Address) -> SmallVec<[Address; 4]> {
 pub enum Receivers {
     These(SmallVec<[Address; 8]>),
     Everybody,
+    /// As `These`, and for each [half](crate::half) of the block those who take only that, with a bit for each place in the list.
+    InHalves(SmallVec<[Address; 8]>, [Mask; 2]),
 }
 
 impl Receivers {
+    /// Absent if they are everybody.
+    pub fn addresses(&self) -> Option<&[Address]> {
+        match self {
+            Self::These(addresses) | Self::InHalves(addresses, _) => Some(addresses),
+            Self::Everybody => None,
+        }
+    }
+
     /// How many are named.
     pub fn listed(&self) -> usize {
-        if let Self::These(addresses) = self { addresses.len() } else { 0 }
+        self.addresses().map_or(0, <[_]>::len)
+    }
+
+    /// The half that is enough for the receiver at this place in the list.
+    pub fn half_for(&self, place: usize) -> Option<usize> {
+        let Self::InHalves(_, takers) = self else { return None };
+        takers.iter().position(|takers| takers.checked_shr(place as u32).is_some_and(|it| it & 1 == 1))
+    }
+
+    /// Has all take the whole of a block that is not worth halving.
+    pub fn for_block(self, sharding: Sharding, payload_bytes: usize) -> Self {
+        match self {
+            Self::InHalves(addresses, _) if !is_worth_halving(sharding, payload_bytes) => {
+                Self::These(addresses)
+            }
+            other => other,
+        }
     }
 
     pub fn link_bytes(&self) -> usize {
-        let Self::These(addresses) = self else { return 0 };
-        addresses.iter().map(|address| (address | 1).ilog2() as usize / 7 + 1).sum()
+        let takers = if let Self::InHalves(_, takers) = self { &takers[..] } else { &[] };
+        self.addresses()
+            .unwrap_or_default()
+            .iter()
+            .chain(takers)
+            .map(|number| (number | 1).ilog2() as usize / 7 + 1)
+            .sum()
     }
 }
 
@@ -61,7 +94,18 @@ impl AddressBook {
         if workers.len() == self.0.len() && workers.len() > LISTED_RECEIVERS {
             return Receivers::Everybody;
         }
-        Receivers::These(workers.iter().map(|&worker| self.0[worker as usize]).collect())
+        Receivers::These(self.addresses(workers))
+    }
+
+    pub fn receivers_of(&self, Broadcast { receivers, takers_of_half, .. }: &Broadcast) -> Receivers {
+        match takers_of_half {
+            [0, 0] => self.receivers(receivers),
+            _ => Receivers::InHalves(self.addresses(receivers), *takers_of_half),
+        }
+    }
+
+    fn addresses(&self, workers: &[WorkerIx]) -> SmallVec<[Address; 8]> {
+        workers.iter().map(|&worker| self.0[worker as usize]).collect()
     }
 }
 
@@ -86,8 +130,10 @@ mod tests {
     fn addresses_are_charged_what_they_take() {
         let taken = |to: &Receivers| postcard::to_stdvec(to).unwrap().len();
         for address in [0, 127, 128, (1 << 14) - 1, 1 << 14, 1 << 21, Address::MAX] {
-            let to = Receivers::These([address][..].into());
-            assert_eq!(to.link_bytes(), taken(&to) - taken(&Receivers::These(SmallVec::new())));
+            let addresses = SmallVec::from_slice(&[address]);
+            for to in [Receivers::These(addresses.clone()), Receivers::InHalves(addresses, [1, address])] {
+                assert_eq!(to.link_bytes(), taken(&to) - taken(&Receivers::These(SmallVec::new())));
+            }
         }
     }
 }

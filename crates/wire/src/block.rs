@@ -50,6 +50,8 @@ const JOINT_CHAIN: u8 = 4 * CHAIN;
 const JOINT_PLAIN: u8 = 5 * CHAIN;
 /// Several rings, each as `JOINT_CHAIN`.
 const JOINT_RINGS: u8 = 6 * CHAIN;
+/// As `LISTED`, for a [half](crate::half).
+const HALF: u8 = 7 * CHAIN;
 const RING_SAMPLES: usize = Bundle::RING_SAMPLES;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +64,8 @@ pub struct Header {
     pub original_sizes: Vec<u64>,
     /// If there are any, the labels' own hashes do not travel. They are zeros until [`Block::decode`] has checked theirs.
     joint_hashes: SmallVec<[[u8; 32]; 1]>,
+    /// Its one packet is one of two, and its stripes are those of the block that has both.
+    is_half: bool,
 }
 
 /// The header of a block that has one sample by itself, or a stripe of that.
@@ -78,7 +82,8 @@ pub struct Single {
 impl Header {
     pub fn new(labels: Vec<Label>, packets: SmallVec<[Mask; 4]>, stripe: u32) -> Self {
         let original_sizes = labels.iter().take_while(|_| packets.is_empty()).map(|it| it.size).collect();
-        let mut header = Self { labels, packets, stripe, original_sizes, joint_hashes: SmallVec::new() };
+        let mut header =
+            Self { labels, packets, stripe, original_sizes, joint_hashes: SmallVec::new(), is_half: false };
         if let Some(form) = header.joint_form() {
             let parts = header.labels.chunks(joint_samples(form, header.labels.len()));
             header.joint_hashes = parts.map(|part| joint_hash(part.iter().map(|label| label.hash))).collect();
@@ -120,7 +125,7 @@ impl Header {
             before = &label.key;
         }
         out.extend(self.joint_hashes.iter().flatten());
-        if form == LISTED {
+        if matches!(form, LISTED | HALF) {
             put_varint(self.packets.len() as u64, out);
             for &packet in &self.packets {
                 put_varint(packet.into(), out);
@@ -130,6 +135,20 @@ impl Header {
         for &size in &self.original_sizes {
             put_varint(size, out);
         }
+    }
+
+    /// The written headers of the block's [halves](crate::half), if it has any.
+    pub fn write_halves(mut self) -> Option<[Vec<u8>; 2]> {
+        let packets = <[Mask; 2]>::try_from(&self.packets[..]).ok()?;
+        self.is_half = true;
+        (self.has_hashes() && self.labels.len() > 1).then(|| {
+            packets.map(|packet| {
+                let mut written = Vec::with_capacity(512);
+                self.packets = smallvec::smallvec![packet];
+                self.write(&mut written);
+                written
+            })
+        })
     }
 
     /// As [`Self::write`], for this stripe of one sample by itself. Returns which of its bytes the block has. Absent,
@@ -225,7 +244,7 @@ impl Header {
             JOINT_PLAIN => (each_alone(samples).collect(), 0),
             JOINT_RINGS => (rings(samples).collect(), 0),
             SUM => (sum(samples).collect(), 0),
-            LISTED => {
+            LISTED | HALF => {
                 let count = take_u32(bytes).filter(|&count| count as usize <= MAX_PACKETS)?;
                 ((0..count).map(|_| take_u32(bytes)).collect::<Option<_>>()?, take_u32(bytes)?)
             }
@@ -233,7 +252,7 @@ impl Header {
         };
         let sizes = if packets.is_empty() { samples } else { 0 };
         let original_sizes = (0..sizes).map(|_| take_varint(bytes)).collect::<Option<_>>()?;
-        let header = Self { labels, packets, stripe, original_sizes, joint_hashes };
+        let header = Self { labels, packets, stripe, original_sizes, joint_hashes, is_half: form == HALF };
         (header.is_valid() && (!is_joint || header.joint_form() == Some(form))).then_some(header)
     }
 
@@ -241,6 +260,8 @@ impl Header {
         let (samples, packets) = (self.labels.len(), self.packets.iter().copied());
         if let Some(form) = self.joint_form().filter(|_| !self.joint_hashes.is_empty()) {
             form
+        } else if self.is_half {
+            HALF
         } else if self.stripe > 0 {
             LISTED
         } else if packets.clone().eq(sum(samples)) {
@@ -254,8 +275,8 @@ impl Header {
 
     /// How many blocks the group takes.
     pub fn stripes(&self) -> u32 {
-        let most_bytes =
-            MAX_PAYLOAD_BYTES / self.packets.len().max(1) as u64 / STRIPE_UNIT_BYTES * STRIPE_UNIT_BYTES;
+        let packets = self.packets.len().max(1) as u64 + u64::from(self.is_half);
+        let most_bytes = MAX_PAYLOAD_BYTES / packets / STRIPE_UNIT_BYTES * STRIPE_UNIT_BYTES;
         self.longest(Mask::MAX).div_ceil(most_bytes).max(1) as u32
     }
 
@@ -312,6 +333,7 @@ impl Header {
             && self.labels.iter().all(|label| label.size <= MAX_SAMPLE_BYTES)
             && self.packets.iter().all(|&packet| packet != 0 && u64::from(packet) >> samples == 0)
             && self.stripe < self.stripes()
+            && (!self.is_half || self.packets.len() == 1 && samples > 1)
     }
 }
 

@@ -2,7 +2,7 @@
 //! nothing allocates more than a small multiple of what the peer actually sent.
 //!
 //! Payload goes through three layers: a group's packets are cut into [`block`]s, a block into
-//! [`frame`]s, and frames that were lost are made good by [`repair`].
+//! [`frame`]s, and frames that were lost are made good by [`repair`]. A relay may pass on only [`half`] of a block.
 //!
 //! Each kind of link has a module of messages: [`control`] to and from the master, with [`ballot`] and
 //! [`status`]; [`relay`], with [`multicast`]; [`peer`], between workers; and [`local`], between trainer and worker. [`message`] encodes them, [`version`]
@@ -24,6 +24,7 @@ pub mod file_order;
 pub mod frame;
 mod frame_runs;
 pub mod framed_block;
+pub mod half;
 mod job_state;
 pub mod key;
 pub mod legacy;

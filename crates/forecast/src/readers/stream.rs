@@ -1,8 +1,8 @@
 //! What the ticks of an epoch put on the link, from a systematic sample of their braids.
 
 use reshuffle_plan::{
-    Broadcast, Mask, bits,
-    grid::{Band, Seat, Stretch, Tick, Time, at},
+    Broadcast,
+    grid::{Band, Stretch, Tick},
 };
 
 use super::Bands;
@@ -48,7 +48,9 @@ impl Bands<'_> {
                 && self.job.spec.has_plain_epochs()
                 && block.receivers.iter().all(|&it| keeper() == Some(it))
         };
-        times.filter_map(|now| self.packets(band, tick, now, braid)).filter(|block| !stays(block)).collect()
+        let listener = |reader| Some(self.dealing.worker(reader));
+        let block = |now| band.braids(tick as i64 - i64::from(now)).block(braid, now, listener);
+        times.filter_map(block).filter(|block| !stays(block)).collect()
     }
 
     /// A sample of a band's first tick, plain, to as many of its coming readers as the layout has copies.
@@ -56,37 +58,9 @@ impl Bands<'_> {
         let (sample, shape) = (band.sample(0, row, reader)?, band.shape());
         let copies = Tick::from((shape.disk().full + row) / shape.rows());
         let readers = (0..copies).filter_map(|tick| self.grid.reader_of(sample, tick));
-        Some(Broadcast {
-            samples: [sample][..].into(),
-            packets: [1][..].into(),
-            ..self.addressed_to(readers)
-        })
-    }
-
-    /// All that a braid sends at one time.
-    fn packets(&self, band: Band, tick: Tick, now: Time, braid: u32) -> Option<Broadcast> {
-        let (shape, braids) = (band.shape(), band.braids(tick as i64 - i64::from(now)));
-        let hears = |(_, seat): &(usize, &Seat)| at(&seat.hears, now).next().is_some();
-        let seats = shape.seats().iter().enumerate().filter(hears);
-        let mut block = self.addressed_to(seats.map(|(seat, _)| braids.reader(seat, braid)));
-        let mut bit_of_role = vec![0; shape.roles()];
-        for (role, bit) in bit_of_role.iter_mut().enumerate() {
-            if let Some(sample) = braids.member(role, braid) {
-                *bit = 1 << block.samples.len();
-                block.samples.push(sample);
-            }
-        }
-        let packets =
-            at(shape.packets(), now).map(|roles| bits(roles).map(|it| bit_of_role[it]).sum::<Mask>());
-        block.packets.extend(packets.filter(|&packet| packet != 0));
-        (!block.packets.is_empty()).then_some(block)
-    }
-
-    fn addressed_to(&self, readers: impl Iterator<Item = u32>) -> Broadcast {
-        let mut block = Broadcast::default();
-        block.receivers.extend(readers.map(|reader| self.dealing.worker(reader)));
-        block.receivers.sort_unstable();
-        block.receivers.dedup();
-        block
+        let mut receivers = Vec::from_iter(readers.map(|reader| self.dealing.worker(reader)));
+        receivers.sort_unstable();
+        receivers.dedup();
+        Some(Broadcast::plain(sample, receivers.into()))
     }
 }

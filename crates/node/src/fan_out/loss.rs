@@ -4,9 +4,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use reshuffle_marks::mark;
 use reshuffle_wire::{
     control::Loss,
     frame::frames,
+    half::Half,
     message::{LENGTH_BYTES, decode_head},
     relay::{FromRelay, frames_head},
 };
@@ -60,6 +62,14 @@ impl LossyPath {
         }
         keep(run);
         (!runs.is_empty()).then(|| (frames_head(runs.iter().map(Bytes::len).sum()).into(), runs))
+    }
+
+    /// As [`Self::carry`]. A half is one frame.
+    pub fn carry_half(&mut self, Half { head, tail }: &Half) -> Option<(Bytes, Pieces)> {
+        let is_lost = self.chance_after_delivery > 0.0 && self.loses_next();
+        mark!("half of a block is lost", is_lost);
+        mark!("half of a block is passed on", !is_lost);
+        (!is_lost).then(|| (head.clone(), (!tail.is_empty()).then(|| tail.clone()).into_iter().collect()))
     }
 
     pub fn loses_next(&mut self) -> bool {

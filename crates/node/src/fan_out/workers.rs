@@ -4,12 +4,13 @@
 //! that is too fast, and dropping would only send the same bytes twice. The relay is then *congested*, and pauses.
 //! So it is for workers that wait for their disks, unless they are so few that fetching what they miss is cheap.
 
-use std::time::Duration;
+use std::{cell::LazyCell, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_marks::mark;
 use reshuffle_wire::{
     control::{BallotNumber, Loss},
+    half::Half,
     message::LENGTH_BYTES,
     relay::{ACK_BYTES, Address, Receivers, address_of, aliases},
 };
@@ -86,9 +87,13 @@ impl WorkerQueue {
         self.sent_bytes - self.consumed_bytes
     }
 
-    /// Sends the frames that this worker's path does not lose.
-    fn send(&mut self, now: Time, link: LinkId, frames: &Bytes, out: &mut Outbox) {
-        let Some((head, tail)) = self.path.carry(frames) else { return };
+    /// Sends the frames that this worker's path does not lose, or in their place half of their block.
+    fn send(&mut self, now: Time, link: LinkId, frames: &Bytes, half: Option<&Half>, out: &mut Outbox) {
+        let carried = match half {
+            Some(half) => self.path.carry_half(half),
+            None => self.path.carry(frames),
+        };
+        let Some((head, tail)) = carried else { return };
         if self.queued_bytes() == 0 {
             self.moved_at = now;
         }
@@ -229,25 +234,33 @@ impl Workers {
     pub fn deliver(&mut self, now: Time, to: &Receivers, frames: &Bytes, out: &mut Outbox) -> u64 {
         let full_bytes = self.full_queue_bytes();
         let mut overflows = 0;
-        let mut deliver = |link: LinkId, worker: &mut WorkerQueue| {
+        let mut deliver = |link: LinkId, worker: &mut WorkerQueue, half: Option<&Half>| {
             worker.sent_at = now;
             self.unchecked_bytes += frames.len() as u64;
             if worker.queued_bytes() < full_bytes {
-                worker.send(now, link, frames, out);
+                worker.send(now, link, frames, half, out);
             } else {
                 tracing::debug!(worker = worker.name, "dropped a burst, as the worker's queue is full");
                 overflows += 1;
             }
         };
-        match to {
-            Receivers::Everybody => {
+        match to.addresses() {
+            None => {
                 for (&link, worker) in &mut self.queues {
-                    deliver(link, worker);
+                    deliver(link, worker, None);
                 }
             }
-            Receivers::These(addresses) => {
-                for link in addresses.iter().filter_map(|address| self.by_address.get(address)).flatten() {
-                    deliver(*link, self.queues.get_mut(link).expect("an address goes with its worker"));
+            Some(addresses) => {
+                let halves = LazyCell::new(|| Half::both_of(frames));
+                for (place, address) in addresses.iter().enumerate() {
+                    let half = to.half_for(place).and_then(|half| Some(&halves.as_ref()?[half]));
+                    for link in self.by_address.get(address).into_iter().flatten() {
+                        deliver(
+                            *link,
+                            self.queues.get_mut(link).expect("an address goes with its worker"),
+                            half,
+                        );
+                    }
                 }
             }
         }
@@ -255,15 +268,8 @@ impl Workers {
     }
 
     fn links_of(&self, to: &Receivers) -> Links {
-        match to {
-            Receivers::Everybody => self.links().into(),
-            Receivers::These(addresses) => addresses
-                .iter()
-                .filter_map(|address| self.by_address.get(address))
-                .flatten()
-                .copied()
-                .collect(),
-        }
+        let Some(addresses) = to.addresses() else { return self.links().into() };
+        addresses.iter().filter_map(|address| self.by_address.get(address)).flatten().copied().collect()
     }
 
     /// The receivers whose queues have room, and how many others there are.

@@ -101,6 +101,10 @@ pub struct Braids<'a> {
 type Numbers = SmallVec<[u32; 16]>;
 
 impl<'a> Braids<'a> {
+    pub(super) fn shape(&self) -> &'static Shape {
+        self.band.shape
+    }
+
     /// From the braids to the slots of the role's row.
     pub fn cast(&self, role: Role) -> Permutation {
         let shape = self.band.shape;

@@ -4,13 +4,14 @@
 //! |---|---|---|
 //! | reader | one of V virtual ranks, which are dealt to the workers whole | `dealing` |
 //! | row | V samples. Whenever it is read, each reader gets one of them | |
-//! | braid | a few samples, whose packets make many deliveries over some ticks, by a *shape* | `shape`, `seat` |
+//! | braid | a few samples, whose packets make many deliveries over some ticks, by a *shape* | `shape`, `seat`, `block` |
 //! | band | as many rows as its shape makes deliveries. Its *tick* counts how often it has been read | `band` |
 //! | lot | bands of one source, with the richest shapes that its share of the disk allows | `lot`, `choice` |
 //! | step | the next sample of every reader | `order`, `interleaving`, `table` |
 //! | mix | with `--mix`, the rows of each source that epochs read from a given one on | `schedule`, `scheduled` |
 
 mod band;
+mod block;
 mod changes;
 mod choice;
 mod dealing;

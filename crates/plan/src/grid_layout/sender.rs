@@ -1,12 +1,9 @@
 //! A sender's view of a leg, one segment at a time. Its packets depend on no worker's disk.
 
-use smallvec::SmallVec;
-
 use super::{LegPlan, clocks::Clock, timetable::Blocks};
 use crate::{
-    Broadcast, Bundle, Mask, ReadingOrder, SEGMENTS, SampleId, SizeProfile, StorageMap, Stream, WorkerIx,
-    bits,
-    grid::{Arrangement, Band, BandIx, Dealing, Grid, Order, Reader, Step, Tick, Time, Whereabouts, at},
+    Broadcast, Bundle, ReadingOrder, SEGMENTS, SampleId, SizeProfile, StorageMap, Stream, WorkerIx,
+    grid::{Arrangement, Band, BandIx, Dealing, Grid, Order, Reader, Step, Tick, Time, Whereabouts},
     scheme::distinct,
     segments::HEADER_BYTES,
 };
@@ -40,37 +37,26 @@ impl SegmentPlanner<'_> {
         bundle.rest().for_each(emit);
     }
 
-    /// The block names all the braid's samples, since a seat may make any of them from its packets and stored XORs.
     fn braid(&self, band: Band, clock: &Clock, now: Time, braid: u32) -> Option<Broadcast> {
-        let (shape, braids) = (band.shape(), band.braids(clock.tick as i64 - i64::from(now)));
-        let (mut samples, mut bit_of) = (SmallVec::new(), SmallVec::<[Mask; 8]>::new());
-        for member in (0..shape.roles()).map(|role| braids.member(role, braid)) {
-            bit_of.push(Mask::from(member.is_some()) << samples.len());
-            samples.extend(member);
+        let braids = band.braids(clock.tick as i64 - i64::from(now));
+        let mut block = braids.block(braid, now, |reader| self.listener(reader))?;
+        if self.reads_one_pass && band.shape().roles() == 1 {
+            let last_reader = band.lot().locate(clock.tick - 1, block.samples[0]).reader;
+            block.receivers.retain(|worker| *worker != self.dealing.worker(last_reader));
         }
-        let without_holes =
-            at(shape.packets(), now).map(|packet| bits(packet).map(|role| bit_of[role]).sum());
-        let packets: SmallVec<_> = without_holes.filter(|&packet: &Mask| packet != 0).collect();
-        packets.first()?;
-        let hearing = shape.seats().iter().enumerate().filter(|(_, it)| at(&it.hears, now).next().is_some());
-        let mut receivers = self.listeners(hearing.map(|(seat, _)| braids.reader(seat, braid)));
-        if self.reads_one_pass && shape.roles() == 1 {
-            let last_reader = band.lot().locate(clock.tick - 1, samples[0]).reader;
-            receivers.retain(|worker| *worker != self.dealing.worker(last_reader));
-        }
-        Some(Broadcast { samples, packets, receivers })
+        Some(block)
     }
 
     fn first_tick(&self, band: Band, clock: &Clock, block: u64) -> Option<Broadcast> {
         let rows = u64::from(band.shape().rows());
         let row = (block % rows) as u32;
         let sample = band.sample(clock.tick, row, (block / rows) as Reader)?;
-        Some(Broadcast::plain(sample, self.listeners(filled_readers(band, clock, row, sample))))
+        let listeners = filled_readers(band, clock, row, sample).filter_map(|reader| self.listener(reader));
+        Some(Broadcast::plain(sample, distinct(listeners)))
     }
 
-    fn listeners(&self, readers: impl Iterator<Item = Reader>) -> SmallVec<[WorkerIx; 8]> {
-        let workers = readers.map(|reader| self.dealing.worker(reader));
-        distinct(workers.filter(|&worker| self.map.listens_to(worker, self.segment)))
+    fn listener(&self, reader: Reader) -> Option<WorkerIx> {
+        Some(self.dealing.worker(reader)).filter(|&worker| self.map.listens_to(worker, self.segment))
     }
 
     /// A plain stream, by ranges of ids or else by the rows that are due.
