@@ -51,6 +51,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Reading, hashing and sending in one pass](one-pass.md): what that gains, and why 100 Gbit/s is still missed
 - [Multicast, read by a second person and measured](multicast-reviewed.md): its review and its figures
 - [Workers that pass samples on](peers.md): copying from a sample's last owner
+- [Halves of a block](halves-of-a-block.md): a `grid` worker gets only the packets that it uses
 - [A cheap data path](a-cheap-data-path.md): the CPU that a byte costs
 - [TCP on many threads](tcp-on-many-threads.md): lent sockets, records in place, and blocks of one frame
 - [Vouchers](vouchers.md): checking a peer's labels without the manifest

@@ -49,6 +49,7 @@ FIRST_SEEDS = {
     "slow senders": 21_000_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
+    "halves": 128_000_000_000,
     "mixtures between peers": 202_000_000_000,
     "changes of the corpus": 400_000_000_000,
     "changes behind cuts": 413_000_000_000,
@@ -56,7 +57,7 @@ FIRST_SEEDS = {
     "takedowns": 700_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
-THINNED = {"slow senders": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
+THINNED = {"halves": 5, "slow senders": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
 # Each round of seeds is as long as all before it, until so many have failed.
 FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
@@ -98,6 +99,16 @@ BUGS = TAKEDOWN_BUGS | {
             sent.hash = reshuffle_plan::hash::hash(&bytes);
             return Output::of(header, mask.trailing_zeros() as usize, bytes, to_hash);""",
         ),
+    ],
+    "pass on the wrong half of a block": [
+        ("wire/src/address.rs", "takers.iter().position(", "takers.iter().rev().position(")
+    ],
+    "give half of a block to a worker whose seats hear both packets": [
+        (
+            "plan/src/grid/block.rs",
+            "[hearers[0] & !hearers[1], hearers[1] & !hearers[0]]",
+            "[hearers[0], hearers[1] & !hearers[0]]",
+        )
     ],
     "count on XORs that would not outlast a restart": [
         (
@@ -530,7 +541,7 @@ FOR_THE_SIMULATION_ONLY = {
     "hand a release over before it is saved",
     "found a named job with no init",
     "believe a forged record",
-    *(name for name in BUGS if re.search("XOR|a step too|repeated sample|dropped", name)),
+    *(name for name in BUGS if re.search("XOR|half of a block|a step too|repeated sample|dropped", name)),
     *(name for name in BUGS if re.search("ballot|left out|broken machine|file order", name)),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
@@ -545,6 +556,7 @@ ONLY_IN = {
     "refill": "refills",
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",
+    "half of a block": "halves",
     "repeated sample": "mixtures between peers",
     "dropped (samples|since)": "changes of the corpus",
     "what was dropped": "changes behind cuts",

@@ -313,6 +313,29 @@ fn slices_never_change() {
     );
 }
 
+/// With `the_shapes_store_what_they_always_have`, this is all that the choice of shapes goes by.
+#[test]
+fn the_shapes_send_and_pad_what_they_always_have() {
+    let counts = Shape::all()[24..].iter().map(|shape| (shape.packets().len(), shape.disk().xors));
+    assert_eq!(
+        Vec::from_iter(counts),
+        [
+            (2, 0),
+            (2, 0),
+            (3, 0),
+            (2, 1),
+            (3, 4),
+            (2, 2),
+            (4, 12),
+            (5, 32),
+            (4, 28),
+            (3, 22),
+            (2, 15),
+            (2, 24)
+        ]
+    );
+}
+
 #[test]
 fn the_shapes_store_what_they_always_have() {
     let disk = |shape: &Shape| format!("{} {} {}", shape.name(), shape.disk().full, shape.disk().idle);

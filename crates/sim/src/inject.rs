@@ -61,6 +61,7 @@ impl World {
         self.injection.loss = self.launcher.borrow().release.as_ref().map(|release| (worker, release.epoch));
         self.injection.repaired_at = self.injection.repaired_at.max(until);
         self.judge.waits.calm_at = self.injection.repaired_at;
+        reshuffle_marks::mark!("a relay is killed", fault == Fault::Kill && matches!(node, Host::Relay(_)));
         match fault {
             Fault::Kill => self.stop(node, lasts, true),
             Fault::KillMaster => {

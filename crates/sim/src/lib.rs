@@ -24,6 +24,7 @@ mod faults;
 mod forgery;
 mod forks;
 pub mod fuzz;
+mod halves;
 mod impostor;
 mod inject;
 mod judge;
@@ -58,6 +59,7 @@ mod world;
 
 pub use self::{
     faults::Fault,
+    halves::FIRST_HALVES_SEED,
     mixes::FIRST_MIXES_SEED,
     readers::{
         FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED, FIRST_MIXTURE_SEED, FIRST_READERS_SEED,

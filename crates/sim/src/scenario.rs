@@ -190,6 +190,7 @@ impl Scenario {
             FIRST_FILE_ORDER_SEED.. => {
                 return Self::draw_job(seed - FIRST_FILE_ORDER_SEED + FIRST_PEERS_SEED);
             }
+            crate::FIRST_HALVES_SEED.. => return Self::with_halves(random),
             FIRST_LARGE_BURSTS_SEED.. => return Self::large_bursts(random),
             FIRST_SLOW_SENDER_SEED.. => return Self::slow_sender(random),
             FIRST_REFILL_SEED.. => return Self::one_loss(random),
@@ -369,7 +370,7 @@ impl Scenario {
         Self::random_faults_on(hosts, corpus, random)
     }
 
-    fn random_faults_on(hosts: usize, corpus: MemoryCorpus, random: &mut Random) -> Self {
+    pub(crate) fn random_faults_on(hosts: usize, corpus: MemoryCorpus, random: &mut Random) -> Self {
         let mut scenario = Self::plain(corpus, hosts, random);
         scenario.fault_mix = FaultMix::Random;
         scenario.members = hosts - random.below(hosts.min(3));

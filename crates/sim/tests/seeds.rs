@@ -177,6 +177,18 @@ fn the_promises_hold_with_readers_whatever_becomes_of_stored_xors() {
 }
 
 #[test]
+fn the_promises_hold_while_relays_pass_on_halves_of_blocks() {
+    let first = FIRST_READERS_SEED + reshuffle_sim::FIRST_HALVES_SEED;
+    let outcome = |seed| run(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+    let mut outcomes: Vec<_> = (first..first + 60).into_par_iter().map(outcome).collect();
+    outcomes.retain(|it| it.marks.contains("half of a block is passed on"));
+    for mark in ["half of a block is lost", "a relay is killed", "the job has no faults"] {
+        assert!(outcomes.iter().any(|it| it.marks.contains(mark)), "{mark}");
+    }
+    assert!(outcomes.iter().any(|it| it.faults.contains_key(&Fault::Wipe)));
+}
+
+#[test]
 fn the_promises_hold_for_mixtures() {
     faults_on_each_transport(FIRST_MIXTURE_SEED, 40);
 }

@@ -13,7 +13,7 @@ use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
     multicast::{CONNECTION_MTU, connection_wire_bytes, datagram_wire_bytes},
     pool::Pool,
-    relay::{FromRelay, ToRelay},
+    relay::{FromRelay, Purpose, ToRelay},
     repair::Assembler,
 };
 
@@ -31,6 +31,8 @@ pub struct LinkWatch {
     /// Absent if each epoch is one pass, in one leg.
     pub legs: Option<LegWatch>,
     has_peers: bool,
+    /// The stream brings every record, and no read can come before it.
+    needs_no_fetch: bool,
     most_bytes_fetched_early: u64,
     last: Option<Release>,
     /// A release whose period has not ended, since it was early and its slices are not whole.
@@ -68,6 +70,11 @@ impl LinkWatch {
             is_faultless,
             legs: (is_faultless && !scenario.is_one_pass()).then(LegWatch::default),
             has_peers: scenario.link.peers.is_some(),
+            needs_no_fetch: is_faultless
+                && scenario.spec.grid.is_some()
+                && scenario.is_one_pass()
+                && scenario.most_bytes_fetched_early() == 0
+                && scenario.spec.sizes.validation_ids().is_empty(),
             most_bytes_fetched_early: scenario.most_bytes_fetched_early(),
             last,
             open: None,
@@ -122,6 +129,10 @@ impl LinkWatch {
                 Ok((ToRelay::Burst(envelope), _)) => {
                     self.payload_bytes += u64::from(envelope.payload_bytes);
                     self.blocks += 1;
+                    ensure!(
+                        !(self.needs_no_fetch && envelope.purpose == Purpose::Fetch),
+                        "a worker fetches though there was no fault, so the stream has not brought what it uses"
+                    );
                     true
                 }
                 _ => false,
