@@ -119,10 +119,10 @@ fn store(plan: &mut DiskPlan, record: RecordId) {
     }
 }
 
-/// Whole blocks would be WHOLE slices.
+/// At a spare of 2, whole blocks would be about 1.4 slices.
 #[test]
 fn a_worker_hears_little_more_than_a_packet_for_each_sample_of_its_slice() {
-    for (spare, most) in [(1.0, 1.2), (1.8, 1.2), (2.0, 1.2), (2.4, 1.2)] {
+    for (spare, most) in [(1.0, 1.11), (1.8, 1.05), (2.0, 1.07), (2.4, 1.11)] {
         let (samples, mut job) = (100 * 150, Job::new(spec(100 * 150, 100, spare), 100));
         job.epoch(Stream::Fill, 0);
         for epoch in 1..6 {
@@ -130,7 +130,6 @@ fn a_worker_hears_little_more_than_a_packet_for_each_sample_of_its_slice() {
             assert_eq!(job.epoch(Stream::Step, epoch).fetched, 0);
         }
         let slices = job.heard as f64 / samples as f64;
-        eprintln!("{spare} {slices}");
         assert!(slices < most, "{slices} slices at a spare of {spare}");
     }
 }

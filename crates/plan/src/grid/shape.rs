@@ -1,5 +1,6 @@
 //! The shapes of braids: a few packets that make many deliveries. The table decides slices, so it never changes
-//! within a [version](super::GridSpec::VERSION).
+//! within a [version](super::GridSpec::VERSION). Only the basis of a tick's packets is free, and it is the one of which
+//! seats hear the fewest.
 //!
 //! A shape is written `packets | seats`. Among the packets, `ac2` is a^c, sent at the braid's time 2. The seat
 //! `b-1 a0 c4` is the reader that had b at time -1; it trains on a at 0 and on c at 4. A seat that begins with `*` has
