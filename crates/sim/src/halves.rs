@@ -24,6 +24,7 @@ impl Scenario {
         };
         if scenario.fault_mix == FaultMix::Random {
             scenario.faults.extend([Fault::Wipe, Fault::Kill]);
+            scenario.link.loss.rate = random.pick(&[0.0, 0.0, 0.01, 0.1]);
             scenario.spec.spare = random.pick(&[1.0, 2.0, 2.0, 2.5]);
         } else {
             scenario.spec.spare = random.pick(&[2.0, 2.5]);
