@@ -18,7 +18,7 @@ A spare always calls first, so it displaced the only survivor, and a confirmed d
 | remove a failed machine from the table | Its master is then called lost, and ballots pass over a ledger that lives. |
 | no matching by rank at all | Tried. A machine that was added under a rank of its own waited for a paused one, and took its name, which an existing test forbids. So while there is room, such a machine takes only a name that is free already. |
 
-**Cost.** A relaunch that seats a former spare begins 5 s later, or 30 s if under half of the folders have come. A survivor that comes later still is a spare, as it would be beside any new machine.
+**Cost.** A relaunch that seats a former spare begins 5 s later, or 30 s if under half of the folders have come. A survivor that comes later still is a spare, as it would be beside any new machine. It first [gives the job its drops](bugs/launches/a-late-survivors-drop-was-lost.md).
 
 **What a tester of this found.** The simulation judges none of these, and `rendezvous/tests.rs` now has each.
 

@@ -30,7 +30,7 @@ A tester of the claim found two more:
 
 - The launch that gives a job its first `--job` swapped only the key under the new name, so a lost machine of the unnamed launch saved for ever, as in 0.5.0. It now voids the former key too.
 - The swap came before the master had judged the line, so a `--replace` on new machines that was then refused ended both launches. `run` now makes the master's checks of the name and of `--manifest` first.
-  A refusal that only the master can make, such as of a `--moved-from` that leaves takedowns behind, still comes after the swap. To swap only once the launch leads would let two launches fight over ballots.
+  It later got [the check of `--moved-from`](bugs/launches/replace-stopped-a-launch-for-a-refused-move.md) too. To swap only once the launch leads would let two launches fight over ballots.
 
 ## What it costs
 

@@ -238,8 +238,7 @@ def test_a_launch_whose_move_would_leave_takedowns_behind_takes_no_claim(site, c
     site.new_port()
     moving = site.launch("b", *flags, "--replace", "--manifest", copy, "--moved-from", home)
     assert_refused_by_all(moving, "are taken down from")
-    with bug_shows():
-        assert etcd.value("/launch") == claim
+    assert etcd.value("/launch") == claim
     train(job, 1, left)
 
 

@@ -1,6 +1,7 @@
 """The job's folders come before spares, and a name is free once its holder will not train again."""
 
 import contextlib
+import itertools
 import shutil
 import signal
 import subprocess
@@ -12,7 +13,6 @@ from cluster import Process, output_of, wait_until
 from cluster.machines import TRAINER
 from faults.device import mounted
 from launches import assert_refused_by_all, finish, train
-from open_bugs import bug_shows
 from test_confirmed_changes import keys_on
 from test_launch_replacements import is_listened_on
 
@@ -62,9 +62,20 @@ def test_a_drop_on_disks_only_outlives_a_relaunch_whose_survivor_comes_late(site
     head = start_one("a")
     spare.await_line("is forgotten")
     start_one("b").await_line("is a spare")
-    keys = keys_on([head, spare], 2)
-    with bug_shows():
-        assert gone not in keys
+    assert keys_on([head, spare], 2) == set(corpus) - {gone}
+
+
+def test_a_survivor_whose_rank_a_new_machine_has_taken_gives_the_job_its_drop(site, corpus, tmp_path):
+    flags = ["--job", "j", "--readers", 4]
+    train(machines := site.launch("ab", *flags), 0, corpus)
+    (tmp_path / "keys").write_text(gone := min(corpus))
+    output_of("corpus", f"127.0.0.1:{site.port}", "drop", "--on-disks-only", "--keys", tmp_path / "keys")
+    for machine in machines:
+        machine.cut_power()
+    train(machines := site.launch("cd", *flags), 1, corpus)
+    site.start("b", *flags, NNODES=2, NODE_RANK=1, MASTER_ADDR="127.0.0.1")
+    epochs = itertools.count(2)
+    wait_until(lambda: keys_on(machines, next(epochs)) == set(corpus) - {gone}, "the job has the drop")
 
 
 def test_a_spare_does_not_bring_its_old_command_into_the_next_launch(site, corpus):

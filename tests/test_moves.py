@@ -301,6 +301,20 @@ def test_replace_stops_nothing_for_a_line_that_would_leave_the_manifest(site, co
     train(site.launch("a", "--job", "ours", *moving), 2, corpus)
 
 
+def test_replace_stops_nothing_for_a_move_that_would_leave_takedowns_behind(site, corpus, tmp_path):
+    command("index", tmp_path / "corpus", "--manifest", tmp_path / "manifest").check_returncode()
+    shutil.copy(tmp_path / "manifest", tmp_path / "copy")
+    (tmp_path / "keys").write_text(gone := min(corpus))
+    command("takedown", "--manifest", tmp_path / "manifest", "--keys", tmp_path / "keys").check_returncode()
+    flags, left = ["--job", "ours", "--readers", 2], {key: corpus[key] for key in corpus if key != gone}
+    train(machines := site.launch("a", *flags, "--manifest", "manifest"), 0, left)
+    moving = [*flags, "--replace", "--manifest", "copy", "--moved-from", "manifest"]
+    assert_refused_by_all(site.launch("a", *moving), "are taken down from")
+    train(machines, 1, left)
+    shutil.copy(tmp_path / "manifest.takedown-1", tmp_path / "copy.takedown-1")
+    train(site.launch("a", *moving), 2, left)
+
+
 def test_a_job_of_0_4_0_keeps_its_manifest_though_its_head_is_new(site):
     """The stored job had no `--manifest`. With one, only the notes of its launch would differ."""
     slices = unpack("0.4.0", site.folder)["run"]

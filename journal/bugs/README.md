@@ -428,6 +428,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [New machines with a slower clock could not resume](launches/a-slower-clock-could-not-resume.md)
 - [A master's lease outlasted its machine's suspension](launches/a-lease-outlasted-a-suspension.md)
 - [A spare displaced a survivor](launches/a-spare-displaced-a-survivor.md)
+- [A late survivor's drop was lost](launches/a-late-survivors-drop-was-lost.md)
+- [`--replace` stopped a launch for a move that was then refused](launches/replace-stopped-a-launch-for-a-refused-move.md)
 - [A spare brought its old command into the next launch](launches/a-spare-brought-its-old-command.md)
 - [Places that stayed taken](launches/places-that-stayed-taken.md)
 - [Survivors waited for a machine whose command had ended](launches/survivors-waited-for-an-ended-command.md)

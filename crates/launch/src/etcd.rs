@@ -3,6 +3,8 @@
 use std::time::Instant;
 
 use anyhow::{Result, bail};
+use reshuffle_corpus::Manifest;
+use reshuffle_master::Departure;
 use reshuffle_plan::JobId;
 use reshuffle_program::{moves::objection_to_line, pinning::ManifestPlace};
 use reshuffle_shell::ledger::etcd::Etcd;
@@ -21,6 +23,7 @@ impl Launch {
     pub(super) fn look_in_etcd(
         &self,
         job: Job,
+        manifest: &Manifest,
         Preparation { known_launches, earlier_jobs, .. }: &Preparation,
         stranger: &mut Stranger,
     ) -> Result<Result<(Option<Decisions>, Predecessor), String>> {
@@ -74,7 +77,7 @@ impl Launch {
         let record = found.as_ref().ok().and_then(|(record, _)| record.as_ref());
         record
             .filter(|it| !known_launches.contains(&it.roster.launch.id))
-            .map_or(Ok(()), |it| self.check_may_take_over(it))?;
+            .map_or(Ok(()), |it| self.check_may_take_over(it, manifest))?;
         Ok(found)
     }
 
@@ -93,7 +96,7 @@ impl Launch {
     }
 
     /// Fails if this line's master would refuse the `record`. By then the claim would have ended the launch that wrote it.
-    fn check_may_take_over(&self, record: &Decisions) -> Result<()> {
+    fn check_may_take_over(&self, record: &Decisions, manifest: &Manifest) -> Result<()> {
         if let Some(name) =
             record.name.as_ref().filter(|&it| self.args.job_name.name().is_some_and(|own| own != it))
         {
@@ -106,7 +109,10 @@ impl Launch {
         match objection_to_line(&home, self.args.manifest.as_ref(), self.args.moved_from.moved_from.as_ref())
         {
             Ok(Some(line)) => bail!(line),
-            _ => Ok(()),
+            _ => {
+                let (name, spec) = (record.name.clone(), record.spec.clone());
+                self.args.check_nothing_stays(&Departure { home: home.to_string(), name, spec }, manifest)
+            }
         }
     }
 

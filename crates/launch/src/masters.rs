@@ -16,6 +16,8 @@ use reshuffle_shell::{
 use reshuffle_wire::{
     control::{EndWhen, JoiningId, LaunchId, Order, ToMaster},
     message::DecodeError,
+    patch::Patch,
+    record::JobRecord,
     status::LaunchReport,
     version::OtherVersion,
 };
@@ -129,6 +131,26 @@ fn ask_until(
         }
     }
     answers
+}
+
+/// Shows a record of an earlier launch to this one's masters. Returns what to wait for, until the job has its drops.
+pub fn show_drops(
+    masters: &[SocketAddr],
+    launch: LaunchId,
+    record: &JobRecord,
+    security: &Security,
+) -> anyhow::Result<Option<String>> {
+    let request = ToMaster::ShowDrops { launch, record: Patch::between(None, record).into() };
+    let masters = Vec::from_iter(masters.iter().map(SocketAddr::to_string));
+    let answers = ask_until(&masters, &request, security, ASK_WITHIN, |it| *it == Order::Alive);
+    let is_final = |it: &Order| (*it == Order::Alive, matches!(it, Order::Refused(_)));
+    let awaited = match answers.into_iter().flatten().max_by_key(is_final) {
+        Some(Order::Alive) => return Ok(None),
+        Some(Order::Refused(line)) => anyhow::bail!(line),
+        Some(Order::Unconfirmed(awaited)) => awaited,
+        _ => format!("a master to answer, at {}", masters.join(",")),
+    };
+    Ok(Some(format!("the job to take this machine's drops; it waits for {awaited}")))
 }
 
 fn other_version_in(error: io::Error) -> Option<OtherVersion> {

@@ -1,19 +1,75 @@
 //! Refuses a line that would leave the job's `--manifest`, where the master could not, or would be too late.
 
-use anyhow::{Error, Result, anyhow};
-use reshuffle_program::{moves::objection_to_line, pinning::ManifestPlace, side_files::VIEW};
+use std::{thread, time::Duration};
+
+use anyhow::{Error, Result, anyhow, bail};
+use reshuffle_corpus::Manifest;
+use reshuffle_master::{Departure, LookFailure};
+use reshuffle_program::{
+    departure::{Move, failure_of},
+    moves::objection_to_line,
+    pinning::ManifestPlace,
+    side_files::VIEW,
+    takedowns::Takedowns,
+};
+use reshuffle_wire::{access::Role, control::JoiningId, status::CorpusPaths};
 
 use crate::{
     Launch, LaunchFlags,
+    masters::Asker,
     rendezvous::protocol::{LastLaunch, Start},
 };
+
+const ASK_THE_FORMER_PLACE_EVERY: Duration = Duration::from_secs(1);
 
 impl LaunchFlags {
     /// Fails if this line leaves the `--manifest` of an `earlier` launch of its job.
     pub(crate) fn rule_out_a_move(&self, earlier: &LastLaunch) -> Result<()> {
+        self.rule_out_leaving(self.home_of(earlier))
+    }
+
+    fn home_of<'a>(&self, earlier: &'a LastLaunch) -> &'a str {
         let typed = earlier.pinned.as_deref().unwrap_or_default();
         let whole = self.selection.view().and_then(|name| typed.strip_suffix(&format!(".{VIEW}{name}")));
-        self.rule_out_leaving(whole.unwrap_or(typed))
+        whole.unwrap_or(typed)
+    }
+
+    /// As [`Self::check_nothing_stays`], for the job of a `running` launch. Its masters say which changes that has.
+    pub(crate) fn check_nothing_stays_of(&self, running: &LastLaunch, manifest: &Manifest) -> Result<()> {
+        let asker = Asker { joining: Some(JoiningId(0)), ..Asker::default() };
+        let reports = running.ask_masters(&self.security.load(&[Role::Worker])?, asker);
+        let Some(report) = reports.into_iter().find(|it| it.leads) else { return Ok(()) };
+        let spec =
+            report.changed.unwrap_or_else(|| self.job.resuming(Some(running.job.scheme)).spec(manifest));
+        let job = Departure { home: self.home_of(running).into(), name: running.name().cloned(), spec };
+        self.check_nothing_stays(&job, manifest)
+    }
+
+    /// Fails if this line's master would refuse to move the `job`, since takedowns or changes would stay behind. The
+    /// master waits out a store that does not answer, so that is no failure here.
+    pub(crate) fn check_nothing_stays(&self, job: &Departure, manifest: &Manifest) -> Result<()> {
+        let (place, paths) = (self.manifest.as_ref(), CorpusPaths::default());
+        let is_left = |home: &ManifestPlace| matches!(objection_to_line(home, place, None), Ok(Some(_)));
+        let Some(home) = ManifestPlace::recorded_as(&job.home).filter(is_left) else { return Ok(()) };
+        let moving = Move::new(self.moved_from.moved_from.clone(), paths);
+        let drops_of = |takedowns: &Takedowns| {
+            let first = takedowns.drops(manifest);
+            first
+                .and_then(|first| takedowns.with_added(first, manifest.path(), &job.spec.named_additions()))
+                .map_err(|error| failure_of(&error))
+        };
+        let drops_at = |place| {
+            let mut takedowns = Takedowns::beside(place);
+            takedowns.catch_up().map_err(|error| failure_of(&error)).and_then(|()| drops_of(&takedowns))
+        };
+        let Ok(drops) = place.map(drops_at).transpose().map(Option::unwrap_or_default) else { return Ok(()) };
+        loop {
+            match moving.check_nothing_stays(&home, place, job, &drops, drops_of) {
+                Err(LookFailure::Refused(line)) => bail!(line),
+                Err(_) if moving.is_withheld() => thread::sleep(ASK_THE_FORMER_PLACE_EVERY),
+                _ => return Ok(()),
+            }
+        }
     }
 
     fn rule_out_leaving(&self, home: &str) -> Result<()> {

@@ -29,7 +29,7 @@ use super::{
     job::{check_settings, identify, votes_for_confirmed_changes},
     keeper::Signals,
     manifest::{Indexed, Stored, index_anew},
-    masters::Asker,
+    masters::{Asker, show_drops},
     meeting::{LOOK_UP_EVERY, Meeting},
     placeholder::Placeholder,
     rendezvous::{
@@ -47,6 +47,8 @@ use super::{
 const MAX_LEAD_MS: u64 = 365 * 24 * 3600 * 1000;
 /// An indexing that is over sooner has nobody asking for its status.
 const ANSWER_STATUS_AFTER: Duration = Duration::from_secs(1);
+/// A record may have megabytes of drops.
+const SHOW_DROPS_EVERY: Duration = Duration::from_secs(1);
 
 /// What this machine has worked out for itself.
 #[derive(Default)]
@@ -212,9 +214,14 @@ impl Launch {
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
         let last = self.launch_to_rule_out();
         let (mut to_prepare, mut stuck_at, mut stuck_host) = (None, None, None);
-        let (mut is_a_spare, mut machines) = (false, 0);
+        let (mut is_a_spare, mut machines, mut to_show) = (false, 0, None);
         loop {
-            match meeting.attendee.next() {
+            let news = meeting.attendee.next();
+            to_show.take_if(|_| news.as_ref().is_some_and(|it| *it != FromHead::Alive));
+            match news {
+                Some(FromHead::ShowDrops(launch, masters)) => {
+                    (to_show, to_prepare) = (Some((launch, masters, Instant::now())), None)
+                }
                 Some(FromHead::Start(start)) => return Ok(Some(*start)),
                 Some(FromHead::Spare(vigil)) => {
                     vigil.launch.into_iter().for_each(|launch| self.folder.note_waiting_for(launch));
@@ -272,6 +279,14 @@ impl Launch {
                     if awaited.is_some() {
                         thread::sleep(last.map_or(ASK_AGAIN_AFTER, |last| last.pause(ASK_AGAIN_AFTER)));
                     }
+                }
+            }
+            if let Some((launch, masters, _)) = to_show.take_if(|(.., due_at)| Instant::now() >= *due_at) {
+                let show = |record| show_drops(&masters, launch, record, &self.security);
+                awaited = self.folder.job_record().map(show).transpose()?.flatten();
+                match awaited {
+                    Some(_) => to_show = Some((launch, masters, Instant::now() + SHOW_DROPS_EVERY)),
+                    None => meeting.attendee.report_shown_drops(launch),
                 }
             }
             self.answer_in_the_masters_place(found, meeting, machines);
@@ -532,7 +547,7 @@ impl Launch {
         }
         let (mut recorded, mut predecessor) = (None, None);
         if roles.has_first_master() && self.args.has_etcd() {
-            match self.look_in_etcd(job, preparation, &mut found.stranger)? {
+            match self.look_in_etcd(job, manifest, preparation, &mut found.stranger)? {
                 Ok(found) => (recorded, predecessor) = (found.0, Some(found.1.into())),
                 Err(awaited) => return Ok(Readiness::Awaits(awaited)),
             }

@@ -54,7 +54,11 @@ impl LaunchFlags {
             None => request.judge(earlier.evidence(), Samples::Unexplained) != Verdict::Another,
         };
         if is_new && is_the_job {
-            self.rule_out_a_move(earlier).context("--replace has not stopped the earlier launch")?;
+            let kept = Manifest::open(manifest).ok().filter(|it| self.job.gives(earlier.job, it));
+            let at_hand = given.as_ref().or(kept.as_ref());
+            self.rule_out_a_move(earlier)
+                .and_then(|()| at_hand.map_or(Ok(()), |it| self.check_nothing_stays_of(earlier, it)))
+                .context("--replace has not stopped the earlier launch")?;
         }
         self.has_a_sound_corpus(earlier, manifest, given)
     }

@@ -77,6 +77,10 @@ impl Master {
                 let report = self.report_on_launch(now, launch, worker, joining, has_ended, is_head);
                 self.director.answer_and_close(now, link, Order::Launch(Box::new(report)), out)
             }
+            ToMaster::ShowDrops { launch, record } => {
+                let answer = self.answer_to_drops(now, launch, &record);
+                self.director.answer_and_close(now, link, answer, out)
+            }
             ToMaster::ExcuseLedgers { launch, masters } => {
                 if self.config.launch == Some(launch) {
                     self.council.excuse_ledgers(masters);

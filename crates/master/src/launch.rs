@@ -20,6 +20,7 @@ use reshuffle_plan::Membership;
 use reshuffle_wire::{
     claim::LaunchClaim,
     control::{EndWhen, JoiningId, LaunchId, Order, WorkerInfo},
+    patch::Patch,
     status::LaunchReport,
 };
 
@@ -198,6 +199,24 @@ impl Master {
             claim: notes.claim.clone(),
             is_replaced: notes.is_replaced,
             is_check_wanted: (notes.checked_until..notes.check_wanted_until).contains(&now),
+        }
+    }
+
+    /// The answer for a machine that has no place in the launch, and shows its record of an earlier one.
+    pub(crate) fn answer_to_drops(&mut self, now: Time, theirs: LaunchId, record: &Patch) -> Order {
+        if self.config.launch != Some(theirs) {
+            return Order::Unconfirmed("the launch's master to answer".into());
+        }
+        if let Some(awaited) = self.awaited_by_launch(now) {
+            return Order::Unconfirmed(awaited);
+        }
+        let Some(record) = record.apply(None).filter(|it| it.number.launch < theirs) else {
+            return Order::Refused("this machine's folder has no sound record of an earlier launch".into());
+        };
+        match self.council.take_drops_of(&record) {
+            Ok(true) => Order::Alive,
+            Ok(false) => Order::Unconfirmed("a ballot, of which `reshuffle status` says more".into()),
+            Err(line) => Order::Refused(line),
         }
     }
 

@@ -4,6 +4,7 @@ pub mod advice;
 mod change_files;
 pub mod corpus;
 mod course;
+pub mod departure;
 pub mod eraser;
 pub mod flags;
 pub mod host;

@@ -134,6 +134,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::CheckRecord { .. }
         | ToMaster::Pong { .. }
         | ToMaster::AskLaunch { .. }
+        | ToMaster::ShowDrops { .. }
         | ToMaster::Vote(_) => ACT_AS_WORKER,
         ToMaster::AskLedger { .. } | ToMaster::Ballot(_) => ACT_AS_MASTER,
         ToMaster::AskStanding | ToMaster::Leaving { .. } => CHOOSE_MASTER,

@@ -73,6 +73,8 @@ impl Bounded for ToMaster {
             Self::Needs { .. } | Self::NeedsPage { .. } => bytes,
             // A record is asked for, and kept only in place of another.
             Self::Vote(_) => bytes,
+            // Only its drops are kept, and only if a master has sealed them.
+            Self::ShowDrops { .. } => bytes,
             // It is only compared.
             Self::AskCorpus { selection, .. } => selection.len(),
             // From operators and masters, who are trusted.

@@ -206,6 +206,9 @@ pub enum ToMaster {
         /// Each is added if it was evicted.
         returning: Vec<String>,
     },
+    /// From a `reshuffle run` that has no place in this launch: its folder's record of an earlier one. Answered by `Alive`
+    /// once the job has all drops of that, by `Unconfirmed` until then, and by `Refused` if it cannot take them.
+    ShowDrops { launch: LaunchId, record: Box<Patch> },
 }
 
 /// Some of one worker's needs.

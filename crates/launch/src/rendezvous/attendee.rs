@@ -91,6 +91,10 @@ impl Attendee {
         _ = self.reports.send(ToHead::Finished);
     }
 
+    pub fn report_shown_drops(&self, launch: LaunchId) {
+        _ = self.reports.send(ToHead::HasShownDrops(launch));
+    }
+
     pub fn report_pace(&self, pace: StorePace) {
         _ = self.reports.send(ToHead::Pace(pace));
     }

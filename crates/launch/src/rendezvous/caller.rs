@@ -37,6 +37,8 @@ pub struct Caller {
     pub asks_to_leave: bool,
     /// As in [`ToHead::Finished`].
     pub has_finished: bool,
+    /// As in [`ToHead::HasShownDrops`].
+    pub has_shown_drops_to: Option<LaunchId>,
     /// As in [`ToHead::Pace`].
     pub pace: StorePace,
     /// The caller has the manifests of its last job, and has found that the line gives that up.
@@ -64,7 +66,9 @@ impl Caller {
         self.launch.is_some()
             || !matches!(
                 self.told,
-                None | Some(FromHead::Wait(_) | FromHead::Spare(_) | FromHead::Prepare(_))
+                None | Some(
+                    FromHead::Wait(_) | FromHead::Spare(_) | FromHead::ShowDrops(..) | FromHead::Prepare(_)
+                )
             )
     }
 }

@@ -493,6 +493,7 @@ impl Machine for Head {
                     lacks_manifest: false,
                     asks_to_leave: false,
                     has_finished: false,
+                    has_shown_drops_to: None,
                     pace: Default::default(),
                     gave_up: None,
                     bytes: [body.len(), 0],
@@ -524,6 +525,7 @@ impl Machine for Head {
             }
             (Ok(ToHead::AsksToLeave(asks)), Some(caller)) => caller.asks_to_leave = asks,
             (Ok(ToHead::Finished), Some(caller)) => caller.has_finished = true,
+            (Ok(ToHead::HasShownDrops(launch)), Some(caller)) => caller.has_shown_drops_to = Some(launch),
             (Ok(ToHead::Pace(pace)), Some(caller)) => caller.pace = pace,
             (outcome, _) => {
                 // A machine of another version reads ours from any answer.

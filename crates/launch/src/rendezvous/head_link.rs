@@ -34,6 +34,7 @@ pub struct HeadLink {
     asks_to_leave: Option<bool>,
     has_begun: bool,
     has_finished: bool,
+    has_shown_drops_to: Option<LaunchId>,
     /// The latest, until it is sent.
     pace: Option<StorePace>,
     new_reports: Receiver<ToHead>,
@@ -64,6 +65,7 @@ impl HeadLink {
             asks_to_leave: None,
             has_begun: false,
             has_finished: false,
+            has_shown_drops_to: None,
             pace: None,
             new_reports,
             pass_on,
@@ -151,6 +153,9 @@ impl Machine for HeadLink {
                     self.has_finished = true;
                     continue;
                 }
+                Ok(ToHead::HasShownDrops(launch)) => {
+                    (self.has_shown_drops_to, self.heartbeat_at) = (Some(launch), now)
+                }
                 Ok(ToHead::Outsiders(workers)) => self.outsiders = Some(workers),
                 Ok(ToHead::AsksToLeave(asks)) => self.asks_to_leave = Some(asks),
                 Err(TryRecvError::Disconnected) => out.fail("this machine has left"),
@@ -175,6 +180,9 @@ impl Machine for HeadLink {
             }
             if self.has_finished {
                 out.send(link, &ToHead::Finished);
+            }
+            if let Some(launch) = self.has_shown_drops_to {
+                out.send(link, &ToHead::HasShownDrops(launch));
             }
             if let Some(pace) = self.pace.take() {
                 out.send(link, &ToHead::Pace(pace));

@@ -36,6 +36,8 @@ pub enum ToHead {
     Report(Stage),
     /// No command runs on this machine, and this `run` will start none. [`Stage::Left`] and [`Stage::Broken`] may come sooner.
     Finished,
+    /// This launch's job has all drops of the machine's record.
+    HasShownDrops(LaunchId),
     /// From the head's own machine: what the masters say of the other machines.
     Outsiders(Outsiders),
     /// Whether the leading master says that this machine is broken, and holds the job up. Only for a head that
@@ -85,6 +87,9 @@ pub enum FromHead {
     /// The launch is elastic and has the most machines that it may. This one may wait for a place however long that
     /// takes. Answered by [`Stage::Spare`], and followed by [`Self::Over`] if the launch succeeds without it.
     Spare(Vigil),
+    /// The launch has no place for this machine, whose record may have drops that no other has. It is to show them to
+    /// these masters before it waits. Answered by [`ToHead::HasShownDrops`].
+    ShowDrops(LaunchId, Vec<SocketAddr>),
     /// All machines have come. Answered by [`Stage::Prepared`] from those that read the corpus, and else by
     /// [`Stage::Ready`].
     Prepare(Preparation),

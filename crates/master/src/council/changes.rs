@@ -24,6 +24,8 @@ pub struct KnownChanges {
     /// As they are kept beside `--manifest`, by the name under which they were looked up.
     kept: Vec<(Option<JobName>, JobSpec)>,
     records: Vec<(RecordLabel, JobSpec)>,
+    /// The job's settings, with the drops of the machines that its launch has no place for.
+    shown: Option<JobSpec>,
     /// For each line of records: the latest that has been taken in, and its [`Decisions::first_unreleased`].
     reached: Vec<(RecordLabel, Epoch)>,
     /// The digest of a manifest or view, and what each takedown drops from it.
@@ -91,6 +93,30 @@ impl Council {
             self.changes.records.push((label, spec.clone()));
             self.review_changes_again();
         }
+    }
+
+    /// Takes in the drops of a record whose holder takes no part in the job. Its additions would change epochs that were
+    /// released without them, so they are left out. Returns whether the job has committed those drops.
+    pub fn take_drops_of(&mut self, record: &JobRecord) -> Result<bool, String> {
+        let Some(current) = self.current() else { return Ok(false) };
+        let (ours, theirs) = (&current.payload.spec, &record.payload.spec);
+        if !self.is_of_the_job(&RecordLabel::of(record)) {
+            return Ok(true);
+        }
+        let with_theirs = ours.clone().with_drops_of(theirs, 0);
+        if with_theirs == *ours {
+            return Ok(current.is_committed);
+        }
+        if !self.config.sealer.accepts(record) {
+            return Err("this machine's folder has dropped samples that the job lacks, and no seal of these \
+                        credentials; to keep those drops, launch with this machine and new credentials, and otherwise \
+                        give it an empty --dir"
+                .into());
+        }
+        let earlier = self.changes.shown.take().filter(|it| it.is_same_job(&with_theirs));
+        self.changes.shown = Some(earlier.iter().fold(with_theirs, |all, more| all.with_drops_of(more, 0)));
+        self.review_changes_again();
+        Ok(false)
     }
 
     pub fn take_changes_in_etcd(&mut self, record: &JobRecord) -> Result<(), String> {
@@ -223,6 +249,8 @@ impl Council {
         let all = records.fold(own.clone(), |all, (label, more)| {
             unite(all, more, label.is_committed && !ours.is_some_and(|ours| are_of_one_line(ours, label)))
         });
+        let shown = self.changes.shown.iter().filter(|it| it.is_same_job(own));
+        let all = shown.fold(all, |all, more| all.with_drops_of(more, 0));
         let kept = self.kept_for(ours.and_then(|it| it.name.as_ref()), own);
         let all = kept.fold(all, |all, more| unite(all, more, true).adding_no_earlier_than(more));
         let release = self.latest().and_then(|it| it.payload.release.as_ref());

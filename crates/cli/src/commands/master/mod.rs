@@ -22,6 +22,7 @@ use reshuffle_master::{Master, MasterConfig, Saved, Standby};
 use reshuffle_node::Exit;
 use reshuffle_program::{
     advice::Advice,
+    departure::Move,
     host::{self, retry_while_disk_is_full},
     indexing,
     kept_changes::{ChangedJobs, KeptChanges},
@@ -47,7 +48,6 @@ use self::{
     founding::Indexer,
     identity::{GivenCorpus, GivenFlags, completed},
     machine::Running,
-    moves::Move,
     takedown_looks::TakedownLooks,
 };
 use super::node;

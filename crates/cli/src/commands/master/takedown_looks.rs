@@ -12,12 +12,14 @@ use reshuffle_corpus::{CorpusError, Manifest};
 use reshuffle_master::{Look, LookFailure, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, TakenDrops};
-use reshuffle_program::{pinning::ManifestPlace, takedowns::Takedowns};
+use reshuffle_program::{
+    departure::{Move, failure_of},
+    pinning::ManifestPlace,
+    takedowns::Takedowns,
+};
 use reshuffle_shell::uptime::{Uptime, uptime};
 
-use super::moves::Move;
-
-pub type Outcome = Result<TakenDrops, LookFailure>;
+type Outcome = Result<TakenDrops, LookFailure>;
 
 pub struct TakedownLooks {
     shared: Arc<Shared>,
@@ -133,13 +135,6 @@ impl Shared {
     }
 }
 
-pub fn failure_of(error: &CorpusError) -> LookFailure {
-    match error.is_transient() || error.is_denied() {
-        true => LookFailure::Unreachable(error.to_string()),
-        false => LookFailure::Unusable(error.to_string()),
-    }
-}
-
-pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder panics")
 }

@@ -1,7 +1,11 @@
 //! Taking in machines that come after the start. A name is free once its holder will not train again, and a rank belongs to
 //! a machine, whatever its name.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use reshuffle_node::Time;
 use reshuffle_shell::addresses::address_towards;
@@ -67,6 +71,9 @@ impl Running {
             return None;
         }
         let awaited = self.take_in(now, caller).err()?;
+        if self.may_lack_drops_of(caller) {
+            return Some(FromHead::ShowDrops(self.id(), self.masters_for(&caller.arrival)));
+        }
         // A spare deletes its samples, so a member that is back must not be called one. And a machine that comes once a
         // command has ended is meant for the next launch.
         let is_a_spare = caller.is_a_spare()
@@ -76,6 +83,35 @@ impl Running {
         } else {
             FromHead::Wait(awaited.into())
         })
+    }
+
+    /// A machine that gets a place brings its drops with its worker. Any other must show them by itself.
+    fn may_lack_drops_of(&self, caller: &Caller) -> bool {
+        let has_drops = caller.arrival.record.as_ref().is_some_and(|record| {
+            let spec = &record.payload.spec;
+            record.number.launch < self.id()
+                && !spec.removals().is_empty()
+                && caller.arrival.last_launch_of(self.head().start.job.id).is_some()
+        });
+        has_drops && caller.has_shown_drops_to != Some(self.id()) && !self.is_ending()
+    }
+
+    /// The masters' addresses, as a machine that has come late reaches them.
+    fn masters_for(&self, arrival: &Arrival) -> Vec<SocketAddr> {
+        let (Start { address: own, masters, .. }, (_, head)) =
+            (&self.head().start, self.addresses_of(arrival));
+        masters
+            .iter()
+            .map(|it| if it.ip() == *own { SocketAddr::new(head, it.port()) } else { *it })
+            .collect()
+    }
+
+    /// A latecomer's own address, and the head's. A machine that has both families follows a launch that runs over IPv6.
+    fn addresses_of(&self, arrival: &Arrival) -> (IpAddr, IpAddr) {
+        let over_ipv6 = arrival
+            .over_ipv6
+            .filter(|_| self.head_address.is_some_and(|it| it.is_ipv6()) && arrival.head_address.is_ipv4());
+        over_ipv6.unwrap_or((arrival.address, arrival.head_address))
     }
 
     fn was_removed(&self, arrival: &Arrival) -> bool {
@@ -279,22 +315,13 @@ impl Running {
 
     fn settle_addresses(&mut self, arrival: &Arrival, start: &mut Start) {
         // A head that began alone could only guess its own address, and prefers IPv4 where the others may lack it.
-        let own_address = self.head().start.address;
         if !arrival.head_address.is_loopback()
             && address_towards(arrival.head_address).is_ok_and(|own| own == arrival.head_address)
             && self.head_address.is_none_or(|it| it.is_ipv4() && arrival.head_address.is_ipv6())
         {
             self.head_address = Some(arrival.head_address);
         }
-        // A machine that has both families follows a launch that runs over IPv6.
-        let over_ipv6 = arrival
-            .over_ipv6
-            .filter(|_| self.head_address.is_some_and(|it| it.is_ipv6()) && arrival.head_address.is_ipv4());
-        let (address, head_address) = over_ipv6.unwrap_or((arrival.address, arrival.head_address));
-        start.address = address;
-        for master in start.masters.iter_mut().filter(|master| master.ip() == own_address) {
-            master.set_ip(head_address);
-        }
+        (start.address, start.masters) = (self.addresses_of(arrival).0, self.masters_for(arrival));
     }
 
     fn vacant_roles(&self, arrival: &Arrival, start: &Start) -> Roles {
