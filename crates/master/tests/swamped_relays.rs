@@ -5,7 +5,7 @@ mod common;
 use common::Stage;
 use reshuffle_node::LinkId;
 use reshuffle_wire::{
-    control::{LinkSettings, Order, RoleInfo, SenderReport, ToMaster},
+    control::{LinkSettings, Order, RelayLoad, RoleInfo, SenderReport, ToMaster},
     multicast::MulticastSettings,
 };
 
@@ -29,12 +29,14 @@ fn a_swamped_relay_yields_part_of_the_cap_and_a_lone_one_has_it_all() {
     stage.greet(fast, "r1", RoleInfo::Relay { address: "r1".into() });
     assert_eq!([share(&stage, slow), share(&stage, fast)], [CAP / 2; 2]);
 
-    (0..10).for_each(|_| stage.say(slow, &ToMaster::CannotUseRate));
+    let load = |is_busy| ToMaster::RelayLoad(RelayLoad { is_busy, lag_ms: None });
+    stage.say(fast, &load(true));
+    (0..9).for_each(|_| stage.say(slow, &load(false)));
     assert!(share(&stage, slow) < CAP / 3);
     assert!((CAP - 1..=CAP).contains(&(share(&stage, slow) + share(&stage, fast))));
 
     // By now the other has been silent for too long.
-    (0..10).for_each(|_| stage.say(slow, &ToMaster::CannotUseRate));
+    (0..10).for_each(|_| stage.say(slow, &load(false)));
     assert_eq!(share(&stage, slow), CAP);
 }
 

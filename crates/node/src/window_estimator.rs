@@ -24,6 +24,11 @@ impl WindowEstimator {
         self.round_trip = Some(round_trip.min(self.round_trip.unwrap_or(LONGEST_ROUND_TRIP)));
     }
 
+    /// Nothing has crossed before `now`, so the first confirmation is for the time since.
+    pub fn begin(&mut self, now: Time) {
+        self.earlier_at = Some(now);
+    }
+
     pub fn record_confirmed(&mut self, now: Time, bytes: u64) {
         let Some(round_trip) = self.round_trip.filter(|_| bytes > 0) else { return };
         self.confirmed.push_back((now, bytes));

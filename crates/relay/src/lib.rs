@@ -7,6 +7,8 @@
 //!    +--- fetches, repairs ----+
 //! ```
 
+mod credits;
+mod load;
 mod senders;
 mod shared_link;
 #[cfg(test)]
@@ -23,16 +25,18 @@ use reshuffle_node::{
 };
 use reshuffle_plan::SizeProfile;
 use reshuffle_wire::{
-    control::{Order, RelayAssignment, RoleInfo, ToMaster},
+    control::{Intake, Order, RelayAssignment, RoleInfo, ToMaster},
     frame::BlockId,
     message::{self, DecodeError, Malformed},
     numbering::Numbering,
     record::JobName,
-    relay::{Address, Caller, FromRelay, Purpose, ToRelay},
+    relay::{Address, Caller, CreditFor, FromRelay, Purpose, ToRelay},
     version::OtherVersion,
 };
 
 use self::{
+    credits::Credits,
+    load::LoadReporter,
     senders::Senders,
     shared_link::{Cap, Content, SharedLink, Waiting},
 };
@@ -42,11 +46,8 @@ const WAIT_FOR_WORKERS: Duration = ms(1000);
 /// How soon to look whether a paused link can go on.
 const RECHECK_PAUSE_AFTER: Duration = ms(2);
 const REPORT_COUNTS_EVERY: Duration = ms(20);
-const REPORT_HINDERED_EVERY: Duration = ms(50);
-/// A relay is behind if many workers have waited this long for a burst. It says so for long enough that an idle sender pings.
-const BEHIND_AFTER: Duration = ms(400);
-const BEHIND_FOR_AT_LEAST: Duration = ms(1000);
-const CHECK_BEHIND_EVERY: Duration = ms(100);
+/// How soon to look whether an offer can be granted.
+const RECHECK_OFFERS_AFTER: Duration = ms(20);
 /// Under a cap, long queues pause the link only once they have lasted so long. A burst or two of large samples make them
 /// for a moment, a pause is never made up for, and the cap bounds what gathers meanwhile. See `journal/at-the-full-rate.md`.
 const PATIENCE_UNDER_A_CAP: Duration = ms(250);
@@ -68,6 +69,8 @@ pub struct Relay {
     /// The sizes of the job's samples, to tell how long a fetch takes.
     sizes: Option<SizeProfile>,
     senders: Senders,
+    credits: Credits,
+    intake: Intake,
     link: SharedLink,
     workers: Workers,
     counters: Counters,
@@ -79,8 +82,7 @@ pub struct Relay {
     /// The wait for workers counts from here.
     first_sender_at: Option<Time>,
     report_counts_at: Time,
-    report_hindered_at: Time,
-    check_behind_at: Time,
+    load: LoadReporter,
     /// The last that was logged, since such a caller keeps calling.
     other_version: Option<OtherVersion>,
 }
@@ -89,6 +91,8 @@ impl Relay {
     pub fn new(config: RelayConfig) -> Self {
         Self {
             workers: Workers::new(config.identity.incarnation.0.into(), config.memory),
+            credits: Credits::new(config.identity.incarnation.0.into()),
+            intake: Intake::Free,
             master: MasterLink::new(config.identity, config.job, config.masters, Default::default()),
             address: config.address,
             numbering: Numbering::default(),
@@ -101,8 +105,7 @@ impl Relay {
             job_relays: 1,
             first_sender_at: None,
             report_counts_at: Time::ZERO,
-            report_hindered_at: Time::ZERO,
-            check_behind_at: Time::ZERO,
+            load: LoadReporter::default(),
             other_version: None,
         }
     }
@@ -118,16 +121,25 @@ impl Relay {
                     self.link.drop_repairs();
                 }
                 self.sizes = Some(spec.sizes);
+                self.load.forget_report();
                 self.workers.set_loss(link.loss);
             }
-            Order::RelayAssignment(RelayAssignment { bits_per_second, serial, epoch, workers, relays }) => {
+            Order::RelayAssignment(RelayAssignment {
+                bits_per_second,
+                serial,
+                epoch,
+                workers,
+                relays,
+                intake,
+            }) => {
                 // Announce the first window at once, and later ones with the next acknowledgement. A sender that
                 // is told something all the time never pings, and if it is idle it would be taken for dead.
                 if self.link.cap() == Cap::Unknown {
                     self.senders.make_all_acks_due();
                 }
                 self.link.set_cap(bits_per_second);
-                self.workers.set_patience(bits_per_second.map_or(Duration::ZERO, |_| PATIENCE_UNDER_A_CAP));
+                self.workers.set_patience(bits_per_second.map(|_| PATIENCE_UNDER_A_CAP));
+                self.intake = intake;
                 self.counters.follow_master(serial, epoch);
                 (self.job_workers, self.job_relays) = (workers as usize, relays.max(1).into());
             }
@@ -186,6 +198,7 @@ impl Relay {
                 tracing::debug!(?link, bytes, "a sender has withdrawn its stream");
                 sender.count_forwarded(bytes);
             }
+            ToRelay::Offer(offer) => self.credits.set_offer(link, offer),
             ToRelay::CountTowards { serial } => self.counters.follow_sender(serial),
             ToRelay::Burst(envelope) => {
                 if envelope.purpose != Purpose::Repair {
@@ -206,7 +219,10 @@ impl Relay {
     /// Queues a message for the link. With no room, the end of a repair is passed on at once: an early end costs
     /// some parity, where one that never came would stall its worker.
     fn enqueue(&mut self, now: Time, sender: LinkId, content: Content, out: &mut Outbox) {
-        let Some(refused) = self.link.push(Waiting { sender, arrived: now, content }) else { return };
+        let has_credit = content.purpose() == Purpose::Stream && self.credits.redeem(sender);
+        let Some(refused) = self.link.push(Waiting { sender, arrived: now, content, has_credit }) else {
+            return;
+        };
         tracing::debug!(?sender, "the link's queue is full");
         if let Content::EndOfRepair { asker, block } = refused {
             self.end_repair(asker, block, out);
@@ -282,6 +298,7 @@ impl Relay {
         };
         tracing::debug!(?link, open_fetches = unanswered.len(), "a sender has gone");
         self.link.drop_sender(link);
+        self.credits.set_offer(link, None);
         for worker in self.workers.links() {
             self.tell_worker(worker, &FromRelay::SenderGone { sender: incarnation }, out);
         }
@@ -331,26 +348,38 @@ impl Relay {
         }
     }
 
-    /// Among hundreds of relays, a sender's turn comes too seldom for it to find a slow one by its own queue.
-    fn check_behind(&mut self, now: Time, out: &mut Outbox) {
-        if now >= self.check_behind_at {
-            let is_behind = self.job_relays > 1 && self.workers.are_many_kept_waiting(now, BEHIND_AFTER);
-            self.check_behind_at = now + if is_behind { BEHIND_FOR_AT_LEAST } else { CHECK_BEHIND_EVERY };
-            self.senders.tell_whether_behind(is_behind, out);
+    /// Calls for as much of the stream as this relay will soon pass on. Returns when to look again.
+    fn grant_credits(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
+        // Only a master would take its verdict back.
+        let intake = if self.master.is_welcomed() { self.intake } else { Intake::Free };
+        // What waits at a lone relay has no other way to go.
+        let usual = if self.job_relays > 1 { CreditFor::Large } else { CreditFor::None };
+        self.senders.tell_what_needs_credit(if intake == Intake::Free { usual } else { CreditFor::All }, out);
+        if !self.credits.has_offers() {
+            return None;
         }
+        let room_bytes = match intake {
+            Intake::Free => self.link.room_for_credits(now),
+            Intake::OneByOne => {
+                u64::from(!self.link.has_stream_waiting() && !self.workers.is_delivering(now))
+            }
+            Intake::Closed => 0,
+        };
+        self.credits.grant(now, room_bytes, out);
+        Some(now + RECHECK_OFFERS_AFTER)
     }
 
-    /// Tells the master, again and again, while this relay cannot use its part of the cap. The master then gives
-    /// some of that to the others. Returns when to tell it next.
-    fn report_hindered(&mut self, now: Time, is_idle: bool, out: &mut Outbox) -> Option<Time> {
-        let is_hindered =
-            self.senders.is_empty() || (!is_idle && self.workers.is_congested(now, self.job_relays));
-        if is_hindered && now >= self.report_hindered_at {
-            let cause = if self.senders.is_empty() { ToMaster::HasNoSender } else { ToMaster::CannotUseRate };
-            self.master.send(&cause, out);
-            self.report_hindered_at = now + REPORT_HINDERED_EVERY;
+    /// Tells the master of a change in this relay's load, if there is another relay to take some. Returns when to look again.
+    fn report_load(&mut self, now: Time, is_idle: bool, out: &mut Outbox) -> Option<Time> {
+        if self.job_relays == 1 || !self.master.is_welcomed() {
+            return None;
         }
-        is_hindered.then_some(self.report_hindered_at)
+        let uses_its_share = !is_idle && self.link.cap() != Cap::Unlimited && !self.is_paused(now);
+        let lag = || self.workers.lag(now).filter(|_| !self.senders.is_empty());
+        if let Some(load) = self.load.update(now, uses_its_share, lag) {
+            self.master.send(&ToMaster::RelayLoad(load), out);
+        }
+        self.load.due_at()
     }
 
     /// Sends the master the counts, which are also the heartbeat, and returns when the rest is due. An idle link
@@ -377,6 +406,8 @@ impl Machine for Relay {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if self.master.is(link) {
             if let Some(order) = self.master.receive(now, link, &body, out) {
+                self.forward(now, out);
+                self.link.settle(now);
                 self.obey(order, out);
             }
             return;
@@ -425,14 +456,14 @@ impl Machine for Relay {
             self.tell_worker(worker, &FromRelay::Fetched { number }, out);
         }
         let window_bytes = self.link.window_bytes(self.senders.len() as u64, self.job_relays);
+        let grant_at = self.grant_credits(now, out);
         self.senders.send_due_acks(window_bytes, out);
-        self.check_behind(now, out);
 
         let wake = self.master.poll(now, out, || RoleInfo::Relay { address: self.address.clone() });
         let is_idle = forward_at.is_none();
-        let hindered_at = self.report_hindered(now, is_idle, out);
+        let load_at = self.report_load(now, is_idle, out);
         let counts_at = self.report_counts(now, is_idle, out);
-        [forward_at, hindered_at, counts_at].into_iter().flatten().fold(wake, Time::min)
+        [forward_at, grant_at, load_at, counts_at].into_iter().flatten().fold(wake, Time::min)
     }
 
     fn vitals(&self, _: Time) -> Option<Vitals> {

@@ -11,7 +11,7 @@ use reshuffle_node::{
 use reshuffle_wire::{
     frame::Incarnation,
     message::Malformed,
-    relay::{FromRelay, MAX_UNCONFIRMED_BYTES},
+    relay::{CreditFor, FromRelay, MAX_UNCONFIRMED_BYTES},
 };
 
 /// Senders ping twice a second, so one this quiet is paused or cut off.
@@ -39,7 +39,7 @@ pub struct SenderLink {
     /// Crossed or withdrawn.
     pub forwarded_bytes: u64,
     pub ack_is_due: bool,
-    was_told_behind: bool,
+    told_credit_for: CreditFor,
     fruitless: Fruitless,
     pub backlog: Backlog,
 }
@@ -88,7 +88,7 @@ impl Senders {
             received_bytes: 0,
             forwarded_bytes: 0,
             ack_is_due: true,
-            was_told_behind: false,
+            told_credit_for: CreditFor::None,
             fruitless: Fruitless::default(),
             backlog: Backlog::default(),
         };
@@ -136,10 +136,10 @@ impl Senders {
         }
     }
 
-    pub fn tell_whether_behind(&mut self, is_behind: bool, out: &mut Outbox) {
+    pub fn tell_what_needs_credit(&mut self, credit_for: CreditFor, out: &mut Outbox) {
         for (&link, sender) in &mut self.links {
-            if mem::replace(&mut sender.was_told_behind, is_behind) != is_behind {
-                out.send(link, &FromRelay::IsBehind(is_behind));
+            if mem::replace(&mut sender.told_credit_for, credit_for) != credit_for {
+                out.send(link, &FromRelay::NeedsCredit(credit_for));
             }
         }
     }

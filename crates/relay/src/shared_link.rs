@@ -12,6 +12,8 @@ use reshuffle_wire::{
 
 /// The senders' windows together hold this much of the link, which keeps it busy while a sender is off its core.
 const WINDOW_SECONDS: f64 = 0.1;
+/// A credit is granted so long before the link is free for its burst, which is time for a far sender to bring it.
+const CREDIT_LEAD_SECONDS: f64 = 0.25;
 /// For all senders and relays together.
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
 /// For one sender at one relay.
@@ -27,6 +29,8 @@ pub struct Waiting {
     pub sender: LinkId,
     pub arrived: Time,
     pub content: Content,
+    /// It is a burst that came against a credit.
+    pub has_credit: bool,
 }
 
 /// The two ends take no time on the link. They queue only to stay behind their frames.
@@ -49,7 +53,7 @@ impl Content {
         Ok(Self::Burst { envelope, frames, link_bytes })
     }
 
-    fn purpose(&self) -> Purpose {
+    pub fn purpose(&self) -> Purpose {
         match self {
             Self::Burst { envelope, .. } => envelope.purpose,
             Self::EndOfFetch { .. } => Purpose::Fetch,
@@ -84,6 +88,8 @@ pub struct SharedLink {
     others: VecDeque<Waiting>,
     /// When the last message finished crossing. Idle time is not saved up, so the cap holds over any span.
     free_at: Time,
+    /// How much of the next message had crossed by then, at earlier rates.
+    paid_bytes: f64,
 }
 
 impl SharedLink {
@@ -93,6 +99,34 @@ impl SharedLink {
 
     pub fn set_cap(&mut self, bits_per_second: Option<u64>) {
         self.cap = bits_per_second.map_or(Cap::Unlimited, |rate| Cap::BitsPerSecond(rate.max(1)));
+    }
+
+    /// Settles the time so far at the present rate, so that a new one holds only from `now` on.
+    pub fn settle(&mut self, now: Time) {
+        if let Some((next, began)) = self.next_and_start() {
+            self.paid_bytes = self.crossed_bytes(now, began).min(next.content.link_bytes() as f64);
+            self.free_at = now;
+        }
+    }
+
+    fn crossed_bytes(&self, now: Time, began: Time) -> f64 {
+        let Cap::BitsPerSecond(rate) = self.cap else { return 0.0 };
+        self.paid_bytes + now.saturating_sub(began).as_secs_f64() * rate as f64 / 8.0
+    }
+
+    /// How much more may be called for by credits. Other bursts do not count, or they could keep those out for good.
+    pub fn room_for_credits(&self, now: Time) -> u64 {
+        let lead_bytes = match self.cap {
+            Cap::Unknown => 0,
+            Cap::Unlimited => MAX_ALL_WINDOWS_BYTES,
+            Cap::BitsPerSecond(rate) => {
+                ((rate as f64 / 8.0 * CREDIT_LEAD_SECONDS) as u64).clamp(1, MAX_ALL_WINDOWS_BYTES)
+            }
+        };
+        let waiting = self.others.iter().filter(|it| it.has_credit).map(|it| it.content.link_bytes());
+        let crossing = self.next_and_start().filter(|(next, _)| next.has_credit);
+        let crossed_bytes = crossing.map_or(0, |(_, began)| self.crossed_bytes(now, began) as u64);
+        lead_bytes.saturating_sub(waiting.sum::<u64>().saturating_sub(crossed_bytes))
     }
 
     /// How much each sender should have waiting here. All senders and relays share one link's worth of queue,
@@ -130,12 +164,20 @@ impl SharedLink {
     /// Drops the stream and the fetches of a sender that has gone. Another will be given that work.
     pub fn drop_sender(&mut self, sender: LinkId) {
         self.others.retain(|message| message.sender != sender);
+        self.forget_payment_if_idle();
+    }
+
+    fn forget_payment_if_idle(&mut self) {
+        if self.next_and_start().is_none() {
+            self.paid_bytes = 0.0;
+        }
     }
 
     /// Repairs outlast their senders, and go to whoever has their receiver's name by then.
     pub fn drop_repairs(&mut self) {
         self.repairs.clear();
         self.repair_bytes = 0;
+        self.forget_payment_if_idle();
     }
 
     /// Drops a sender's bursts of the stream, and returns how much of its window they took.
@@ -150,6 +192,7 @@ impl SharedLink {
             }
             _ => true,
         });
+        self.forget_payment_if_idle();
         bytes
     }
 
@@ -157,18 +200,20 @@ impl SharedLink {
         self.others.iter().any(|message| message.content.purpose() == Purpose::Stream)
     }
 
-    /// When the next message will have crossed.
-    pub fn next_crossing(&self) -> Option<Time> {
+    /// The next message, and when the link turned to it or was last settled.
+    fn next_and_start(&self) -> Option<(&Waiting, Time)> {
         let next = self.repairs.front().or(self.others.front())?;
-        let takes = match self.cap {
-            Cap::Unknown | Cap::Unlimited => Duration::ZERO,
-            Cap::BitsPerSecond(rate) => {
-                Duration::from_secs_f64(next.content.link_bytes() as f64 * 8.0 / rate as f64)
-            }
-        };
         // A repair that jumps the queue starts when the queue began to wait, or that time would be wasted.
         let waiting_since = self.others.front().map_or(next.arrived, |first| first.arrived.min(next.arrived));
-        Some(self.free_at.max(waiting_since) + takes)
+        Some((next, self.free_at.max(waiting_since)))
+    }
+
+    /// When the next message will have crossed.
+    pub fn next_crossing(&self) -> Option<Time> {
+        let (next, began) = self.next_and_start()?;
+        let Cap::BitsPerSecond(rate) = self.cap else { return Some(began) };
+        let left_bytes = (next.content.link_bytes() as f64 - self.paid_bytes).max(0.0);
+        Some(began + Duration::from_secs_f64(left_bytes * 8.0 / rate as f64))
     }
 
     /// Removes the next message, if it has crossed by `now`. While the link is `paused`, only repairs cross.
@@ -178,6 +223,13 @@ impl SharedLink {
             return None;
         }
         self.free_at = self.next_crossing().filter(|&at| at <= now)?;
+        let crossed = self.pop()?;
+        self.paid_bytes = (self.paid_bytes - crossed.content.link_bytes() as f64).max(0.0);
+        self.forget_payment_if_idle();
+        Some(crossed)
+    }
+
+    fn pop(&mut self) -> Option<Waiting> {
         let Some(repair) = self.repairs.pop_front() else { return self.others.pop_front() };
         self.repair_bytes -= repair.content.link_bytes();
         debug_assert!(!self.repairs.is_empty() || self.repair_bytes == 0);
@@ -200,7 +252,12 @@ mod tests {
         let message_bytes = 1000 - envelope.link_bytes();
         let mut frames = frames_head(message_bytes - frames_head(0).len());
         frames.resize(message_bytes, 0);
-        Waiting { sender: LinkId(1), arrived, content: Content::burst(envelope, frames.into()).unwrap() }
+        Waiting {
+            sender: LinkId(1),
+            arrived,
+            content: Content::burst(envelope, frames.into()).unwrap(),
+            has_credit: false,
+        }
     }
 
     fn link_of_8_mbit() -> (SharedLink, Counters) {
@@ -226,6 +283,17 @@ mod tests {
         }
         assert_eq!([5000, 5003, 5100].map(|now| crossed(&mut link, &mut counters, ms(now))), [0, 3, 7]);
         assert_eq!((counters.tally().link_bytes, counters.tally().payload_bytes), (10_000, 9000));
+    }
+
+    #[test]
+    fn a_new_rate_holds_only_for_the_rest_of_a_burst() {
+        for (rate, crosses_at) in [(32_000_000, 625), (4_000_000, 1500)] {
+            let (mut link, _) = link_of_8_mbit();
+            link.push(burst(Purpose::Stream, ms(0)));
+            link.settle(Duration::from_micros(500));
+            link.set_cap(Some(rate));
+            assert_eq!(link.next_crossing(), Some(Duration::from_micros(crosses_at)));
+        }
     }
 
     #[test]

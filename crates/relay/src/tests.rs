@@ -7,14 +7,20 @@ use reshuffle_wire::{
     control::{BallotNumber, RelayAddress, RunId},
     frame::Incarnation,
     message::LENGTH_BYTES,
-    relay::{ACK_BYTES, Envelope, MAX_UNCONFIRMED_BYTES, Receivers, address_of, frames_head},
+    relay::{Envelope, MAX_UNCONFIRMED_BYTES, Offer, Receivers, address_of, frames_head},
     repair::RepairRequest,
 };
 
 use super::*;
 
-const ASSIGNMENT: RelayAssignment =
-    RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 240, relays: 1 };
+const ASSIGNMENT: RelayAssignment = RelayAssignment {
+    bits_per_second: None,
+    serial: 1,
+    epoch: None,
+    workers: 240,
+    relays: 1,
+    intake: Intake::Free,
+};
 
 const AMPLE: Memory = Memory { bytes: u64::MAX };
 
@@ -234,7 +240,7 @@ fn a_full_window_refuses_more_of_the_stream_but_not_repairs() {
 }
 
 /// A relay with no cap, as one of so many, and 240 workers that have yet to read anything. Returns how many
-/// of 64 bursts of 256 KiB for all of them it takes in one instant, and whether it then tells the master.
+/// of 64 bursts of 256 KiB for all of them it takes in one instant, and whether it then pauses.
 fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
     let (mut relay, now, sender, out) = (relay_within(memory), Time::ZERO, LinkId(0), &mut Outbox::default());
     relay.obey(Order::RelayAssignment(RelayAssignment { relays, ..ASSIGNMENT }), &mut Outbox::default());
@@ -247,30 +253,7 @@ fn bursts_taken(relays: u32, memory: Memory) -> (u64, bool) {
         relay.receive_from_sender(now, sender, ToRelay::Burst(envelope), message, out).unwrap();
     }
     relay.poll(now, out);
-    (relay.senders.get(sender).unwrap().forwarded_bytes >> 18, reports_hindered(out))
-}
-
-fn reports_hindered(out: &mut Outbox) -> bool {
-    reports(&ToMaster::CannotUseRate, out)
-}
-
-fn reports(message: &ToMaster, out: &mut Outbox) -> bool {
-    let report = message::encode(message);
-    out.actions.drain(..).any(|it| matches!(it, Action::Send { head, .. } if head == report))
-}
-
-#[test]
-fn a_relay_yields_its_share_for_as_long_as_no_sender_reaches_it() {
-    let (mut relay, mut now, out) = (relay(), Time::ZERO, &mut Outbox::default());
-    while now < ms(1000) {
-        let wake = relay.poll(now, out);
-        assert!(reports(&ToMaster::HasNoSender, out) || now < relay.report_hindered_at);
-        assert!(wake <= now + REPORT_HINDERED_EVERY);
-        now = wake;
-    }
-    relay.senders.add(now, SENDER, Incarnation(2));
-    relay.poll(now + REPORT_HINDERED_EVERY, out);
-    assert!(relay.report_hindered_at <= now + REPORT_HINDERED_EVERY && !reports(&ToMaster::HasNoSender, out));
+    (relay.senders.get(sender).unwrap().forwarded_bytes >> 18, relay.is_paused(now))
 }
 
 #[test]
@@ -279,7 +262,7 @@ fn several_relays_together_queue_about_as_much_as_one() {
 }
 
 /// One of 32 relays under a cap, with bursts waiting that each take 20 ms of the link. Its 8 workers acknowledge all
-/// after each `read_every` milliseconds. Returns the bursts that cross in 510 ms, and whether it says that it is hindered.
+/// after each `read_every` milliseconds. Returns the bursts that cross in 510 ms, and whether it then pauses.
 fn capped_bursts_taken(read_every: u64, burst_bytes: usize) -> (u64, bool) {
     let (mut relay, sender, out) = (relay(), LinkId(0), &mut Outbox::default());
     let bits_per_second = Some(burst_bytes as u64 * 8 * 50);
@@ -301,7 +284,7 @@ fn capped_bursts_taken(read_every: u64, burst_bytes: usize) -> (u64, bool) {
         }
         relay.poll(ms(now), out);
     }
-    (relay.senders.get(sender).unwrap().forwarded_bytes / burst_bytes as u64, reports_hindered(out))
+    (relay.senders.get(sender).unwrap().forwarded_bytes / burst_bytes as u64, relay.is_paused(ms(510)))
 }
 
 #[test]
@@ -490,25 +473,114 @@ fn workers_that_ask_in_turn_each_come_to_every_sender_that_has_failed() {
     assert_eq!(pairs.len(), 4);
 }
 
+const BURST_BYTES: usize = 2 << 20;
+
+fn large_burst() -> Bytes {
+    let mut message = frames_head(BURST_BYTES - frames_head(0).len());
+    message.resize(BURST_BYTES, 0);
+    message.into()
+}
+
+/// One of 32 relays, whose share takes 400 ms for a large burst. Its 30 workers have the links from 100 on.
+fn one_of_many() -> Relay {
+    let mut relay = relay();
+    let bits_per_second = Some(BURST_BYTES as u64 * 20);
+    let assignment = RelayAssignment { bits_per_second, workers: 30, relays: 32, ..ASSIGNMENT };
+    relay.obey(Order::RelayAssignment(assignment), &mut Outbox::default());
+    (100..130).for_each(|link| relay.workers.add(Time::ZERO, LinkId(link), format!("w{link}"), None));
+    relay
+}
+
+fn to_workers(links: impl IntoIterator<Item = u64>) -> Receivers {
+    Receivers::These(Vec::from_iter(links.into_iter().map(|link| address_of(&format!("w{link}"))))[..].into())
+}
+
+/// 16 senders keep offering large bursts for 10 s, and bring each 100 ms after its credit, unless they are `stalled`.
+/// Returns how many bursts of each have crossed, and the most that ever waited.
+fn bursts_against_credits(stalled: &[u64]) -> (Vec<u64>, u64) {
+    let (mut relay, out, senders) = (one_of_many(), &mut Outbox::default(), (10..26).map(LinkId));
+    let offer = || ToRelay::Offer(Some(Offer { number: 1, bytes: BURST_BYTES as u32 }));
+    for link in senders.clone() {
+        relay.senders.add(Time::ZERO, link, Incarnation(2));
+        relay.receive_from_sender(Time::ZERO, link, offer(), Bytes::new(), out).unwrap();
+    }
+    let (mut on_their_way, mut most_waiting) = (Vec::new(), 0);
+    for now in (0..10_000).step_by(5).map(ms) {
+        for (_, link) in on_their_way.extract_if(.., |(at, _)| *at <= now) {
+            let envelope = Envelope { to: to_workers([]), purpose: Purpose::Stream, payload_bytes: 0 };
+            relay.receive_from_sender(now, link, ToRelay::Burst(envelope), large_burst(), out).unwrap();
+            relay.receive_from_sender(now, link, offer(), Bytes::new(), out).unwrap();
+        }
+        relay.forward(now, out);
+        relay.grant_credits(now, out);
+        for action in out.actions.drain(..) {
+            if let Action::Send { link, head, .. } = action
+                && matches!(message::decode(&head[LENGTH_BYTES..]), Ok(FromRelay::Credit { .. }))
+                && !stalled.contains(&link.0)
+            {
+                on_their_way.push((now + ms(100), link));
+            }
+        }
+        let waiting = |link| relay.senders.get(link).map_or(0, |it| it.received_bytes - it.forwarded_bytes);
+        most_waiting = most_waiting.max(senders.clone().map(waiting).sum::<u64>() / BURST_BYTES as u64);
+    }
+    let crossed = |link| relay.senders.get(link).unwrap().forwarded_bytes / BURST_BYTES as u64;
+    (senders.map(crossed).collect(), most_waiting)
+}
+
 #[test]
-fn a_relay_tells_its_senders_while_many_workers_wait_for_what_it_has_taken() {
-    let (mut relay, workers) = (relay(), (10..26).map(LinkId));
-    relay.obey(Order::RelayAssignment(RelayAssignment { relays: 2, ..ASSIGNMENT }), &mut Outbox::default());
-    relay.senders.add(Time::ZERO, SENDER, Incarnation(2));
-    workers.clone().for_each(|link| relay.workers.add(Time::ZERO, link, format!("w{}", link.0), None));
-    workers.clone().for_each(|link| _ = relay.workers.count_sent(Time::ZERO, link, ACK_BYTES + 1000));
-    let said_at = |relay: &mut Relay, now| {
-        let mut out = Outbox::default();
-        relay.check_behind(now, &mut out);
-        out.actions.pop().map(|action| match action {
-            Action::Send { head, .. } => message::decode::<FromRelay>(&head[LENGTH_BYTES..]).unwrap(),
-            _ => panic!("it only sends"),
-        })
+fn credits_keep_the_link_busy_for_far_senders_in_turn_with_two_bursts_at_the_relay() {
+    let (crossed, most_waiting) = bursts_against_credits(&[]);
+    assert_eq!((crossed.iter().sum::<u64>(), most_waiting), (24, 2));
+    assert!(crossed.iter().all(|bursts| (1..=2).contains(bursts)), "{crossed:?}");
+}
+
+#[test]
+fn a_stalled_sender_keeps_the_others_from_a_relay_only_for_a_moment() {
+    assert!(bursts_against_credits(&[17]).0.iter().sum::<u64>() >= 23);
+}
+
+/// A burst for six of the workers goes out every 100 ms, for 20 s. The first so many acknowledge a byte each time,
+/// and the others everything. Returns the relay's lag, whether it ever paused, and how many copies it dropped.
+fn with_slow_workers(slow: u64) -> (Duration, bool, u64) {
+    let (mut relay, burst, mut has_paused, mut overflows) = (one_of_many(), large_burst(), false, 0);
+    for step in 1..=200 {
+        let (now, to) = (ms(100 * step), to_workers((0..6).map(|it| 100 + (5 * it + step) % 30)));
+        for worker in 0..30 {
+            relay.workers.consumed(now, LinkId(100 + worker), if worker < slow { step } else { u64::MAX });
+        }
+        (0..slow).for_each(|worker| relay.workers.note_busy_disk(now, LinkId(100 + worker)));
+        has_paused |= relay.is_paused(now);
+        overflows += relay.workers.deliver(now, &to, &burst, &mut Outbox::default());
+    }
+    (relay.workers.lag(ms(20_000)).unwrap(), has_paused, overflows)
+}
+
+#[test]
+fn a_few_slow_workers_neither_make_a_relay_slow_nor_pause_it_while_memory_has_room() {
+    assert_eq!(with_slow_workers(4), (ms(100), false, 0));
+    let (lag, has_paused, _) = with_slow_workers(30);
+    assert_eq!((lag, has_paused), (ms(10_000), true));
+}
+
+#[test]
+fn a_relays_lag_follows_its_last_bursts_and_lapses() {
+    let (mut relay, burst) = (one_of_many(), large_burst());
+    let mut lag_after = |at, took| {
+        relay.workers.deliver(ms(at), &to_workers(100..112), &burst, &mut Outbox::default());
+        assert!(relay.workers.is_delivering(ms(at)));
+        (100..112).for_each(|link| relay.workers.consumed(ms(at + took), LinkId(link), u64::MAX));
+        assert!(!relay.workers.is_delivering(ms(at + took)));
+        relay.workers.lag(ms(at + took))
     };
-    assert_eq!(said_at(&mut relay, ms(300)), None);
-    assert_eq!(said_at(&mut relay, ms(500)), Some(FromRelay::IsBehind(true)));
-    // The last bytes are too few to be acknowledged.
-    workers.skip(2).for_each(|link| relay.workers.consumed(ms(600), link, ACK_BYTES));
-    assert_eq!(said_at(&mut relay, ms(700)), None);
-    assert_eq!(said_at(&mut relay, ms(1500)), Some(FromRelay::IsBehind(false)));
+    assert_eq!([lag_after(0, 1500), lag_after(2000, 20)], [Some(ms(1500)), Some(ms(20))]);
+    assert_eq!(relay.workers.lag(ms(12_000)), None);
+}
+
+#[test]
+fn a_relay_says_at_once_that_it_is_busy_and_soon_that_it_is_idle() {
+    let mut load = LoadReporter::default();
+    let said = [(0, true), (1, false), (5, true), (6, false), (16, false), (17, false)]
+        .map(|(now, uses_its_share)| load.update(ms(now), uses_its_share, || None).map(|it| it.is_busy));
+    assert_eq!(said, [Some(true), None, None, None, Some(false), None]);
 }

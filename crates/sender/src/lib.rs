@@ -436,7 +436,7 @@ impl Sender {
                 self.last_streamed_bytes = bytes;
                 self.stream_bytes += bytes as u64;
             } else {
-                return;
+                return self.transport.ask_for_room(now, self.stream.next_bytes(), out);
             }
         }
     }

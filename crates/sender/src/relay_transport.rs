@@ -1,12 +1,14 @@
 //! The relay transport: a link to every relay, with a window on each.
 //!
-//! Every worker hears every relay, so a burst of the stream goes through whichever has least waiting.
+//! Every worker hears every relay, so a burst of the stream goes through whichever has least waiting. One that is too
+//! large for the windows is offered to all, and goes to the first that grants a credit.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use reshuffle_marks::mark;
 use reshuffle_node::{
     LinkId, Outbox, Time,
+    machine::ms,
     relay_links::{RELAYS_FIND_A_MASTER_WITHIN, RelayLinks},
     window_estimator::WindowEstimator,
 };
@@ -15,10 +17,13 @@ use reshuffle_wire::{
     frame::{BlockId, Incarnation},
     message,
     numbering::Numbering,
-    relay::{Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Purpose, ToRelay, burst_head},
+    relay::{CreditFor, Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Offer, Purpose, ToRelay, burst_head},
 };
 
 use super::transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport};
+
+/// A credit that has found no burst in this time is given up, and so are all offers once no burst has been ready for as long.
+const KEEP_UNUSED_FOR: Duration = ms(20);
 
 pub struct RelayTransport {
     incarnation: Incarnation,
@@ -28,6 +33,11 @@ pub struct RelayTransport {
     growing_list: Option<(Time, Option<Vec<RelayAddress>>)>,
     events: VecDeque<Event>,
     stream_bursts: u64,
+    offers: u64,
+    /// Since when no burst has been ready.
+    idle_since: Option<Time>,
+    /// When an offer or a credit is next to be given up.
+    give_up_at: Option<Time>,
 }
 
 /// What has been given to one relay. A burst's *end* is `sent_bytes` as it stood after that burst.
@@ -47,26 +57,66 @@ struct Window {
     serial: u64,
     /// The number of the stream's last burst that went this way.
     last_burst: u64,
-    is_behind: bool,
+    credit_for: CreditFor,
+    credit: Credit,
+    /// The ends and lengths of the bursts that went against credits, and have yet to cross. They take none of the window.
+    credited: VecDeque<(u64, u64)>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Credit {
+    #[default]
+    None,
+    AskedFor {
+        number: u64,
+    },
+    Granted {
+        at: Time,
+    },
 }
 
 impl Window {
-    fn room_bytes(&self) -> u64 {
-        let window_bytes =
-            self.advertised_bytes.max(self.estimator.window_bytes().min(MAX_UNCONFIRMED_BYTES));
-        window_bytes.saturating_sub(self.sent_bytes - self.forwarded_bytes)
+    fn window_bytes(&self) -> u64 {
+        self.advertised_bytes.max(self.estimator.window_bytes())
     }
 
-    /// Of the relays with room, the first by this gets the next burst: one that is not behind, with the shortest
+    fn may_send_more(&self) -> bool {
+        self.sent_bytes - self.forwarded_bytes < MAX_UNCONFIRMED_BYTES
+    }
+
+    fn has_room(&self) -> bool {
+        let credited_bytes: u64 = self.credited.iter().map(|(_, bytes)| bytes).sum();
+        let used_bytes = (self.sent_bytes - self.forwarded_bytes).saturating_sub(credited_bytes);
+        used_bytes < self.window_bytes() && self.may_send_more()
+    }
+
+    fn has_credit(&self) -> bool {
+        matches!(self.credit, Credit::Granted { .. })
+    }
+
+    fn needs_credit(&self, bytes: usize) -> bool {
+        match self.credit_for {
+            CreditFor::None => false,
+            CreditFor::Large => bytes as u64 > self.window_bytes(),
+            CreditFor::All => true,
+        }
+    }
+
+    /// Whether a burst of the stream may go this way.
+    fn takes(&self, bytes: usize) -> bool {
+        if self.has_credit() { self.may_send_more() } else { !self.needs_credit(bytes) && self.has_room() }
+    }
+
+    /// Of the relays that take it, the first by this gets the next burst: one that has granted a credit, with the shortest
     /// queue, and among equals the one that has waited longest. Were it the most room, all senders would crowd
     /// the same idle relay.
     fn turn(&self) -> (bool, u64, u64) {
-        (self.is_behind, self.sent_bytes - self.forwarded_bytes, self.last_burst)
+        (!self.has_credit(), self.sent_bytes - self.forwarded_bytes, self.last_burst)
     }
 
     /// Counts a burst against the window, which it may overshoot.
     fn count_sent(&mut self, now: Time, burst: &Burst) {
-        assert!(self.room_bytes() > 0, "a burst was sent into a full window");
+        assert!(self.may_send_more(), "a burst was sent into a full window");
         self.sent_bytes += burst.frames.len() as u64;
         self.timed.get_or_insert((self.sent_bytes, now));
     }
@@ -79,6 +129,7 @@ impl Window {
         }
         self.estimator.record_confirmed(now, bytes - self.forwarded_bytes);
         self.forwarded_bytes = bytes;
+        while self.credited.pop_front_if(|(end, _)| *end <= bytes).is_some() {}
     }
 }
 
@@ -90,6 +141,9 @@ impl RelayTransport {
             growing_list: None,
             events: VecDeque::new(),
             stream_bursts: 0,
+            offers: 0,
+            idle_since: None,
+            give_up_at: None,
         }
     }
 
@@ -136,6 +190,7 @@ impl Transport for RelayTransport {
         // Time the hello too. Every burst of a stream may wait in a queue, which would be taken for distance.
         if let Some(dialled_at) = dialled_at {
             window.estimator.record_round_trip(now - dialled_at);
+            window.estimator.begin(now);
         }
         match message::decode(body) {
             Ok(FromRelay::Forwarded { bytes, window_bytes }) => {
@@ -145,7 +200,13 @@ impl Transport for RelayTransport {
                     self.events.push_back(Event::Crossed(chunk));
                 }
             }
-            Ok(FromRelay::IsBehind(is_behind)) => window.is_behind = is_behind,
+            Ok(FromRelay::NeedsCredit(credit_for)) => window.credit_for = credit_for,
+            Ok(FromRelay::Credit { number }) => {
+                // The relay has since heard that an earlier offer is off, and has called on another sender.
+                if window.credit == (Credit::AskedFor { number }) {
+                    window.credit = Credit::Granted { at: now };
+                }
+            }
             Ok(FromRelay::Repair { from, request }) => {
                 self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
             }
@@ -175,6 +236,10 @@ impl Transport for RelayTransport {
         self.return_lost_bursts();
     }
 
+    fn due_at(&mut self, _: Time) -> Option<Time> {
+        self.give_up_at
+    }
+
     fn shut_down(&mut self, out: &mut Outbox) {
         self.relays.list(Vec::new(), out);
     }
@@ -187,18 +252,42 @@ impl Transport for RelayTransport {
         self.relays.any_confirmed(|_| true)
     }
 
-    fn has_room_for_stream(&self) -> bool {
-        self.relays.any_confirmed(|link| link.state.room_bytes() > 0)
+    fn has_room_for_stream(&self, bytes: usize) -> bool {
+        self.relays.any_confirmed(|link| link.state.takes(bytes))
+    }
+
+    fn ask_for_room(&mut self, now: Time, bytes: Option<usize>, out: &mut Outbox) {
+        self.idle_since = bytes.is_none().then(|| self.idle_since.unwrap_or(now));
+        self.give_up_at = None;
+        for link in self.relays.confirmed() {
+            let window = &mut link.state;
+            let unused_since = match window.credit {
+                Credit::None => None,
+                Credit::AskedFor { .. } => self.idle_since,
+                Credit::Granted { at } => Some(self.idle_since.map_or(at, |since| since.min(at))),
+            };
+            if let Some(give_up_at) = unused_since.map(|since| since + KEEP_UNUSED_FOR) {
+                if now < give_up_at {
+                    self.give_up_at = Some(self.give_up_at.map_or(give_up_at, |at| at.min(give_up_at)));
+                    continue;
+                }
+                mark!("a sender gives up a credit", window.has_credit());
+                window.credit = Credit::None;
+                out.send(link.id, &ToRelay::Offer(None));
+            }
+            if let Some(bytes) =
+                bytes.filter(|&bytes| window.credit == Credit::None && window.needs_credit(bytes))
+            {
+                self.offers += 1;
+                window.credit = Credit::AskedFor { number: self.offers };
+                out.send(link.id, &ToRelay::Offer(Some(Offer { number: self.offers, bytes: bytes as u32 })));
+            }
+        }
     }
 
     fn send_stream(&mut self, now: Time, chunk: ChunkId, burst: Burst, serial: u64, out: &mut Outbox) {
-        mark!(
-            "a sender passes over a relay that is behind",
-            [true, false].iter().all(|&is_behind| {
-                self.relays.any_confirmed(|it| it.state.is_behind == is_behind && it.state.room_bytes() > 0)
-            })
-        );
-        let open = self.relays.confirmed().filter(|link| link.state.room_bytes() > 0);
+        let bytes = burst.frames.len();
+        let open = self.relays.confirmed().filter(|link| link.state.takes(bytes));
         let link = open.min_by_key(|link| link.state.turn()).expect("the sender has checked for room");
         self.stream_bursts += 1;
         link.state.last_burst = self.stream_bursts;
@@ -207,6 +296,13 @@ impl Transport for RelayTransport {
             out.send(link.id, &ToRelay::CountTowards { serial });
         }
         link.state.count_sent(now, &burst);
+        if link.state.has_credit() {
+            mark!("a burst goes against a credit", true);
+            mark!("a slow relay takes a burst by itself", link.state.credit_for == CreditFor::All);
+            link.state.credit = Credit::None;
+            link.state.credited.push_back((link.state.sent_bytes, bytes as u64));
+        }
+        self.idle_since = None;
         send_burst(link.id, &burst, Purpose::Stream, out);
         link.state.unconfirmed.push_back((link.state.sent_bytes, chunk, burst));
     }
@@ -220,7 +316,7 @@ impl Transport for RelayTransport {
 
     fn room_for_fetch(&self, fetch: FetchId) -> Room {
         match self.relays.state_of(fetch.link) {
-            Some(window) if window.room_bytes() > 0 => Room::Free,
+            Some(window) if window.has_room() => Room::Free,
             Some(_) => Room::Full,
             None => Room::Closed,
         }
@@ -310,23 +406,73 @@ mod tests {
         assert_eq!(bursts.map(|(_, count)| count), [1, 10, 10]);
     }
 
-    #[test]
-    fn a_relay_that_says_it_is_behind_gets_a_burst_only_when_no_other_has_room() {
-        let (transport, out) = (&mut RelayTransport::new(Incarnation(1)), &mut Outbox::default());
+    const LARGE: usize = 1 << 20;
+
+    fn tell(transport: &mut RelayTransport, now: Time, link: u64, said: FromRelay) {
+        transport.receive(now, LinkId(link), &message::encode(&said)[LENGTH_BYTES..], &mut Outbox::default());
+    }
+
+    fn with_two_relays(credit_for: [CreditFor; 2]) -> RelayTransport {
+        let (mut transport, out) = (RelayTransport::new(Incarnation(1)), &mut Outbox::default());
         let relay = |number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number) };
         transport.obey(Order::Relays(vec![relay(0), relay(1)]), out);
         transport.poll(Time::ZERO, out);
-        let (behind, other) = (LinkId(1), LinkId(2));
-        [behind, other].into_iter().for_each(|link| confirm(transport, link, 0));
-        transport.receive(
-            Time::ZERO,
-            behind,
-            &message::encode(&FromRelay::IsBehind(true))[LENGTH_BYTES..],
-            out,
-        );
-        while transport.relays.state_of(other).unwrap().room_bytes() > 0 {
-            assert_eq!(send_one(transport), other);
+        for (link, credit_for) in (1..).zip(credit_for) {
+            confirm(&mut transport, LinkId(link), 0);
+            tell(&mut transport, Time::ZERO, link, FromRelay::NeedsCredit(credit_for));
         }
-        assert_eq!(send_one(transport), behind);
+        transport
+    }
+
+    /// The numbers of the offers that it makes, and `None` for each that it takes back.
+    fn offers(transport: &mut RelayTransport, now: Time, bytes: Option<usize>) -> Vec<Option<u64>> {
+        let mut out = Outbox::default();
+        transport.ask_for_room(now, bytes, &mut out);
+        let number = |action| match action {
+            Action::Send { head, .. } => match message::decode(&head[LENGTH_BYTES..]) {
+                Ok(ToRelay::Offer(offer)) => offer.map(|it| it.number),
+                other => panic!("{other:?}"),
+            },
+            _ => panic!("it only sends"),
+        };
+        out.actions.into_iter().map(number).collect()
+    }
+
+    #[test]
+    fn a_slow_relay_gets_no_burst_that_it_has_not_called_for() {
+        let transport = &mut with_two_relays([CreditFor::All, CreditFor::Large]);
+        while transport.has_room_for_stream(BURST_BYTES as usize) {
+            assert_eq!(send_one(transport), LinkId(2));
+        }
+        assert_eq!(offers(transport, ms(0), Some(BURST_BYTES as usize)), [Some(1)]);
+        tell(transport, ms(0), 1, FromRelay::Credit { number: 1 });
+        assert_eq!(send_one(transport), LinkId(1));
+        assert!(!transport.has_room_for_stream(BURST_BYTES as usize));
+    }
+
+    #[test]
+    fn an_idle_sender_gives_up_its_offers_and_credits_and_ignores_a_late_one() {
+        let transport = &mut with_two_relays([CreditFor::Large; 2]);
+        assert!(!transport.has_room_for_stream(LARGE));
+        assert_eq!(offers(transport, ms(0), Some(LARGE)), [Some(1), Some(2)]);
+        assert_eq!(offers(transport, ms(500), Some(LARGE)), []);
+        tell(transport, ms(500), 1, FromRelay::Credit { number: 1 });
+        assert_eq!(offers(transport, ms(500), None), []);
+        assert_eq!(transport.due_at(ms(500)), Some(ms(520)));
+        assert_eq!(offers(transport, ms(520), None), [None, None]);
+        assert_eq!(offers(transport, ms(521), Some(LARGE)), [Some(3), Some(4)]);
+        tell(transport, ms(522), 2, FromRelay::Credit { number: 2 });
+        assert!(!transport.has_room_for_stream(LARGE));
+    }
+
+    #[test]
+    fn a_burst_against_a_credit_leaves_the_window_to_fetches() {
+        let transport = &mut with_two_relays([CreditFor::Large; 2]);
+        offers(transport, ms(0), Some(LARGE));
+        tell(transport, ms(0), 1, FromRelay::Credit { number: 1 });
+        let frames = Bytes::from(vec![0; LARGE]);
+        let burst = Burst { to: Receivers::Everybody, frames, payload_bytes: 0, announcement: None };
+        transport.send_stream(ms(0), ChunkId(0), burst, 0, &mut Outbox::default());
+        assert_eq!(transport.room_for_fetch(FetchId { link: LinkId(1), ticket: 1 }), Room::Free);
     }
 }

@@ -218,10 +218,14 @@ impl StreamSender {
         self.queue.first_ready().is_some()
     }
 
+    pub fn next_bytes(&self) -> Option<usize> {
+        self.queue.first_ready().map(|(_, burst)| burst.frames.len())
+    }
+
     /// Sends one burst if there is one and the transport has room, and returns its bytes.
     pub fn send_next(&mut self, now: Time, transport: &mut dyn Transport, out: &mut Outbox) -> Option<usize> {
         let serial = self.assignment.as_ref()?.serial;
-        if !transport.has_room_for_stream() {
+        if !transport.has_room_for_stream(self.next_bytes()?) {
             return None;
         }
         let (chunk, burst) = self.queue.pop_ready(now)?;

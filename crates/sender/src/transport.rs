@@ -137,7 +137,11 @@ pub trait Transport {
     /// Whether there is any way to the workers. The master gives no segments to a sender without one.
     fn is_connected(&self) -> bool;
 
-    fn has_room_for_stream(&self) -> bool;
+    /// Whether a burst of so many bytes can be sent now.
+    fn has_room_for_stream(&self, bytes: usize) -> bool;
+
+    /// Comes after each round of sending, with the length of the stream's next burst if one has found no room.
+    fn ask_for_room(&mut self, _now: Time, _bytes: Option<usize>, _out: &mut Outbox) {}
 
     /// Sends a burst for which there is room, and counts it towards the release with this `serial`.
     /// It ends in one [`Event::Crossed`] or [`Event::Returned`], unless it is withdrawn.

@@ -273,7 +273,7 @@ impl Transport for UnicastTransport {
         self.listener.address().is_some() && self.links.assignment.is_some()
     }
 
-    fn has_room_for_stream(&self) -> bool {
+    fn has_room_for_stream(&self, _: usize) -> bool {
         self.is_connected() && self.waiting_bytes <= self.pacer.bytes_in(WINDOW, MAX_WINDOW_BYTES)
     }
 
@@ -288,7 +288,7 @@ impl Transport for UnicastTransport {
     }
 
     fn room_for_fetch(&self, fetch: FetchId) -> Room {
-        match (self.links.has(fetch.link), self.has_room_for_stream()) {
+        match (self.links.has(fetch.link), self.has_room_for_stream(0)) {
             (false, _) => Room::Closed,
             (true, false) => Room::Full,
             (true, true) => Room::Free,

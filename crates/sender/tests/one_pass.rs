@@ -225,6 +225,7 @@ impl Rig {
         self.tell(SOCKETS, &SocketReport::Sending { address: "s0".into(), mtu, secret: SECRET });
         let (bits_per_second, members) = (Some(BITS_PER_SECOND), Membership::numbered(WORKERS as _).unwrap());
         self.order(Order::RelayAssignment(RelayAssignment {
+            intake: Default::default(),
             bits_per_second,
             serial: 1,
             epoch: None,

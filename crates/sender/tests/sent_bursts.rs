@@ -405,7 +405,14 @@ fn called_by_workers() -> (Rig, impl Fn(u64) -> ToRelay) {
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(SAMPLES, |_| SAMPLE_BYTES));
     let numbering = Numbering::of(Default::default(), &spec);
     let link = LinkSettings { peers: Some(Default::default()), ..LinkSettings::default() };
-    let assignment = RelayAssignment { bits_per_second: None, serial: 1, epoch: None, workers: 1, relays: 1 };
+    let assignment = RelayAssignment {
+        bits_per_second: None,
+        serial: 1,
+        epoch: None,
+        workers: 1,
+        relays: 1,
+        intake: Default::default(),
+    };
     rig.obey_all([
         Order::Welcome { job: None, run: Default::default(), spec: Box::new(spec), link },
         Order::RelayAssignment(assignment),

@@ -131,8 +131,13 @@ fn only_a_broken_machine_that_the_job_can_do_without_is_told_to_leave() {
 fn the_promises_hold_while_relays_fall_behind_with_large_bursts() {
     let swept = sweep(FIRST_LARGE_BURSTS_SEED..FIRST_LARGE_BURSTS_SEED + 10);
     assert_eq!(swept.failures, Default::default());
-    for mark in ["a sender passes over a relay that is behind", "long queues do not yet pause a capped link"]
-    {
+    for mark in [
+        "a burst goes against a credit",
+        "a sender gives up a credit",
+        "a slow relay takes a burst by itself",
+        "a slow relay gets none of the end of a stream",
+        "long queues do not yet pause a capped link",
+    ] {
         assert!(swept.total.marks.contains(mark), "{mark}");
     }
 }

@@ -142,7 +142,7 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::Sent { .. }
         | ToMaster::SenderTallies(_)
         | ToMaster::NextPage => ACT_AS_SENDER,
-        ToMaster::Tallies(_) | ToMaster::CannotUseRate | ToMaster::HasNoSender => ACT_AS_RELAY,
+        ToMaster::Tallies(_) | ToMaster::RelayLoad(_) => ACT_AS_RELAY,
         ToMaster::AskStatus => READ_STATUS,
         ToMaster::Init
         | ToMaster::ExcuseLedgers { .. }
@@ -159,6 +159,7 @@ fn needed_at_relay(message: &ToRelay) -> Permission {
         | ToRelay::Burst(_)
         | ToRelay::Fetched { .. }
         | ToRelay::Withdraw
+        | ToRelay::Offer(_)
         | ToRelay::Repaired { .. }
         | ToRelay::CountTowards { .. } => ACT_AS_SENDER,
         ToRelay::Hello { caller: Caller::Worker { .. }, .. }

@@ -147,10 +147,8 @@ pub enum ToMaster {
     CheckRecord { number: u64 },
     /// A worker's answer to `Ping`.
     Pong { number: u64 },
-    /// Said again and again while a relay cannot use its part of the cap: its workers' queues are long.
-    CannotUseRate,
-    /// Said again and again while no sender reaches a relay.
-    HasNoSender,
+    /// From one of several relays, whenever it changes.
+    RelayLoad(RelayLoad),
     /// A worker's answer to a `Ballot`.
     Vote(FromHolder),
     /// From a node that looks for a better master. Answered by `Standing`.
@@ -460,6 +458,27 @@ pub struct RelayAssignment {
     /// How many workers and relays to expect.
     pub workers: u32,
     pub relays: u32,
+    #[serde(default)]
+    pub intake: Intake,
+}
+
+/// How much of the stream a relay takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intake {
+    #[default]
+    Free,
+    /// It is slow, and takes a burst only once it has delivered the last.
+    OneByOne,
+    /// It is slow, and the others will have ended the stream before it could deliver another burst.
+    Closed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayLoad {
+    /// It is using its part of the cap.
+    pub is_busy: bool,
+    /// How long a burst that has crossed takes to reach most of its workers. Absent if none has crossed lately.
+    pub lag_ms: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,6 +24,8 @@ pub const MAX_FETCH_SAMPLES: usize = 1024;
 pub const MAX_ANNOUNCEMENTS: usize = 256;
 /// A worker says `Consumed` after so many bytes.
 pub const ACK_BYTES: u64 = 256 << 10;
+/// It also says so after each message of this length, by which a relay times its deliveries.
+pub const ACK_AT_ONCE_BYTES: u64 = 64 << 10;
 
 /// A sender with more than this still to cross, repairs aside, may begin no further burst.
 pub const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
@@ -70,6 +72,26 @@ pub enum ToRelay {
 
     /// From a worker: a read now waits for this `Fetch`, so it has become urgent.
     Hurry { number: u64 },
+
+    /// From a sender: whether it has a burst that needs a credit. This ends its earlier offer, and any credit for that.
+    Offer(Option<Offer>),
+}
+
+/// A sender asks to send one burst of the stream, of about so many bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub number: u64,
+    pub bytes: u32,
+}
+
+/// Which bursts of the stream a relay takes only against a credit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CreditFor {
+    #[default]
+    None,
+    /// Those that are larger than the sender's window.
+    Large,
+    All,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -223,8 +245,10 @@ pub enum FromRelay {
 
     /// To a sender: this `Fetch` has become urgent.
     Hurry { ticket: u64 },
-    /// To a sender: whether many workers wait for what this relay has taken, so that others should get the stream first.
-    IsBehind(bool),
+    /// To a sender, whenever it changes.
+    NeedsCredit(CreditFor),
+    /// To a sender: its [`Offer`] is granted. It sends any one burst of the stream at once, or gives the credit up.
+    Credit { number: u64 },
 }
 
 impl Message for FromRelay {

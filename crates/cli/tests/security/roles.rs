@@ -219,7 +219,7 @@ fn workers_and_senders_speak_only_to_a_relay_at_a_relays_address() {
     let mut listing = job.join(insider(Role::Relay), control::RoleInfo::Relay { address });
     // The master drops a relay that falls silent, so this one speaks before every call.
     let mut next_hello = |role| {
-        listing.say(&ToMaster::CannotUseRate);
+        listing.say(&ToMaster::RelayLoad(Default::default()));
         job.answer(role, &listener).bodies().next()
     };
     for role in all_but(&[Role::Relay]) {

@@ -10,7 +10,7 @@
 //! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
 //! | `file_order` | when a first epoch goes in the order of the corpus's files |
 //! | `legs` | an epoch that takes several streams, as with rounds |
-//! | `delivery`, `segments`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
+//! | `delivery`, `segments`, `relay_loads`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
 //! | `orders`, `status`, `accounts`, `waits`, `holdups` | what goes out |
@@ -34,6 +34,7 @@ mod orders;
 mod outage;
 mod pace;
 mod record;
+mod relay_loads;
 mod relay_rates;
 mod repeat;
 mod reports;
@@ -64,6 +65,7 @@ use self::{
     holdups::Holdups,
     outage::TotalOutage,
     record::Founded,
+    relay_loads::RelayLoads,
     relay_rates::RelayRates,
     waiting_senders::WaitingSenders,
 };
@@ -129,6 +131,7 @@ pub struct Director {
     courier: Courier,
 
     relays: Vec<RelayAddress>,
+    relay_loads: RelayLoads,
     relay_rates: RelayRates,
     directory: Directory,
     delivery: Option<Delivery>,
@@ -167,6 +170,7 @@ impl Director {
             movements: Vec::new(),
             courier: Courier::default(),
             relays: Vec::new(),
+            relay_loads: RelayLoads::default(),
             relay_rates: RelayRates::default(),
             directory: Directory::default(),
             delivery: None,

@@ -36,8 +36,10 @@ impl Director {
         for (&link, node) in self.nodes.iter_mut().filter(|(_, node)| !node.told.welcome) {
             node.told.welcome = true;
             links.push(link);
-            if uses_relays != matches!(node.kind, NodeKind::Sender(_)) {
-                self.relay_rates.join(link);
+            match (uses_relays, matches!(node.kind, NodeKind::Sender(_))) {
+                (true, false) => self.relay_loads.join(link),
+                (false, true) => self.relay_rates.join(link),
+                _ => {}
             }
         }
         for link in links {
@@ -66,6 +68,9 @@ impl Director {
 
     /// Moves rate away from those that leave theirs unused. Relays say so as it happens, and senders in their reports.
     pub(super) fn divide_the_cap(&mut self, now: Time) {
+        if self.relay_loads.is_due(now) {
+            self.relay_loads.update(now, self.fraction_delivered());
+        }
         for (&link, node) in &self.nodes {
             if matches!(&node.kind, NodeKind::Sender(report) if !report.uses_its_rate) {
                 if self.delivery.as_ref().is_some_and(|delivery| delivery.segments.has_work_for(link)) {
@@ -75,8 +80,6 @@ impl Director {
                 }
             }
         }
-        self.relay_rates.is_draining = self.log.link.uses_relays()
-            && self.delivery.as_ref().is_some_and(|delivery| delivery.segments.is_draining());
         self.relay_rates.weigh(now);
     }
 
@@ -99,9 +102,16 @@ impl Director {
             if is_sender && uses_relays {
                 orders.extend(news_of_relays(told, &self.relays).map(|order| (link, order)));
             }
-            let share = self.log.link.bits_per_second.map(|cap| self.relay_rates.of(link, cap));
+            let share = self.log.link.bits_per_second.map(|cap| {
+                if uses_relays {
+                    self.relay_loads.share_of(link, cap)
+                } else {
+                    self.relay_rates.of(link, cap)
+                }
+            });
+            let intake = self.relay_loads.intake_of(link);
             let bits_per_second = share.into_iter().chain(lull).min();
-            let assignment = RelayAssignment { bits_per_second, serial, epoch, workers, relays };
+            let assignment = RelayAssignment { bits_per_second, serial, epoch, workers, relays, intake };
             if is_sender != uses_relays && told.assignment.replace(assignment) != Some(assignment) {
                 orders.push((link, Order::RelayAssignment(assignment)));
             }

@@ -24,9 +24,6 @@ pub struct RelayRates {
     /// The relays that have left, but whose shares are not yet free.
     held_until: BTreeMap<LinkId, Time>,
     weigh_at: Time,
-    /// The stream is all dealt, and its rest waits at the relays or soon will. That cannot go through another relay, so a
-    /// cut share would only delay it. Shares are equal meanwhile. See `journal/at-the-full-rate.md`.
-    pub is_draining: bool,
 }
 
 struct Weight {
@@ -107,7 +104,6 @@ impl RelayRates {
     pub fn of(&self, relay: LinkId, cap: u64) -> u64 {
         let weight = |claim: &Weight| match claim.unfed_for {
             1.. => LEAST_WEIGHT,
-            0 if self.is_draining => 1.0,
             0 => claim.weight,
         };
         let parts = |claim| (weight(claim) * 1024.0) as u128;
@@ -177,18 +173,6 @@ mod tests {
         carried(&mut shares, [0, 2000, 2000, 2000]);
         shares.level();
         assert_eq!(shares.of(LinkId(0), CAP), 1000);
-    }
-
-    #[test]
-    fn a_slow_relay_has_an_equal_share_while_the_streams_rest_drains() {
-        let mut shares = RelayRates::default();
-        (0..4).for_each(|relay| shares.join(LinkId(relay)));
-        carried(&mut shares, [0, 2000, 2000, 2000]);
-        let given = [true, false].map(|is_draining| {
-            shares.is_draining = is_draining;
-            shares.of(LinkId(0), CAP)
-        });
-        assert_eq!(given, [1000, 160]);
     }
 
     #[test]

@@ -255,8 +255,7 @@ impl Director {
                 }
             }
 
-            (ToMaster::CannotUseRate, NodeKind::Relay { .. }) => self.relay_rates.hindered(link),
-            (ToMaster::HasNoSender, NodeKind::Relay { .. }) => self.relay_rates.unfed(link),
+            (ToMaster::RelayLoad(load), NodeKind::Relay { .. }) => self.relay_loads.set(link, load),
             _ => {}
         }
     }
@@ -328,6 +327,7 @@ impl Director {
         if let Some(node) = self.nodes.remove(&link) {
             self.log.note(&self.state, now, format!("{} {} is gone", node.kind.role(), node.name));
             self.relay_rates.leave(link);
+            self.relay_loads.leave(link);
             if let Some(delivery) = &mut self.delivery {
                 delivery.segments.take_back(link);
             }

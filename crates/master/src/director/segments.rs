@@ -352,11 +352,6 @@ impl SegmentScheduler {
         (self.sent.len() as f64 + unreported.sum::<f64>()) / f64::from(SEGMENTS)
     }
 
-    /// Whether every segment has been handed out, and some have yet to cross.
-    pub fn is_draining(&self) -> bool {
-        self.fresh.is_empty() && self.returned.is_empty() && !self.is_over()
-    }
-
     pub fn is_over(&self) -> bool {
         self.sent.len() == SEGMENTS as usize
     }

@@ -4,19 +4,19 @@
 //! that is too fast, and dropping would only send the same bytes twice. The relay is then *congested*, and pauses.
 //! So it is for workers that wait for their disks, unless they are so few that fetching what they miss is cheap.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use bytes::Bytes;
 use reshuffle_marks::mark;
 use reshuffle_wire::{
     control::{BallotNumber, Loss},
     message::LENGTH_BYTES,
-    relay::{ACK_BYTES, Address, Receivers, address_of, aliases},
+    relay::{Address, Receivers, address_of, aliases},
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::loss::LossyPath;
+use super::{lag::LagMeter, loss::LossyPath};
 use crate::{LinkId, Memory, Outbox, Time, machine::ms};
 
 /// A worker that takes nothing in for this long is not waited for, and one that is sent nothing for this
@@ -41,6 +41,12 @@ const FULL_PER_LONG: u64 = 8;
 /// One is being gathered, one crosses, and one is being acknowledged.
 const BATCHES_UNDER_WAY: u64 = 3;
 const MAX_ALL_QUEUES_BYTES: u64 = 1 << 30;
+/// A few slow workers' queues may grow to this, while all fit in memory. The shell cuts a link at 256 MiB.
+const MAX_STRETCHED_QUEUE_BYTES: u64 = 192 << 20;
+/// A relay is judged by the last so many workers that it has sent to. They are seldom mostly slow, and a few bursts renew them.
+const RECENT_WORKERS: usize = 12;
+/// A lag counts as no longer than this, and is forgotten after so long with nothing sent.
+const LAG_LAPSES_AFTER: Duration = ms(10_000);
 
 /// The links of one block's receivers.
 pub type Links = SmallVec<[LinkId; 8]>;
@@ -56,12 +62,13 @@ pub struct Workers {
     max_long_queue_bytes: u64,
     /// A worker may be told of so many bytes at once, and cannot acknowledge any before that.
     batch_bytes: u64,
-    /// Queues that are long only for one of several relays count once they have been so for this long.
-    patience: Duration,
+    /// Present under a relay's cap: queues that are long only for one of several relays count once they have been so for this long.
+    patience: Option<Duration>,
     long_since: Option<Time>,
     /// As of the last check.
     is_congested: bool,
     active: usize,
+    long_queues: u64,
     check_at: Time,
     unchecked_bytes: u64,
 }
@@ -74,6 +81,7 @@ struct WorkerQueue {
     path: LossyPath,
     sent_bytes: u64,
     consumed_bytes: u64,
+    lag: LagMeter,
     sent_at: Time,
     /// When it last got shorter, or was empty.
     moved_at: Time,
@@ -86,13 +94,19 @@ impl WorkerQueue {
         self.sent_bytes - self.consumed_bytes
     }
 
+    fn is_moving(&self, now: Time) -> bool {
+        now < self.moved_at + INACTIVE_AFTER
+    }
+
     /// Sends the frames that this worker's path does not lose.
     fn send(&mut self, now: Time, link: LinkId, frames: &Bytes, out: &mut Outbox) {
         let Some((head, tail)) = self.path.carry(frames) else { return };
         if self.queued_bytes() == 0 {
             self.moved_at = now;
         }
-        self.sent_bytes += (head.len() - LENGTH_BYTES + tail.iter().map(Bytes::len).sum::<usize>()) as u64;
+        let bytes = (head.len() - LENGTH_BYTES + tail.iter().map(Bytes::len).sum::<usize>()) as u64;
+        self.sent_bytes += bytes;
+        self.lag.sent(now, bytes, self.consumed_bytes..self.sent_bytes);
         out.send_parts(link, head, tail);
     }
 }
@@ -107,10 +121,11 @@ impl Workers {
             all_queues_bytes: (memory.bytes / 4).min(MAX_ALL_QUEUES_BYTES),
             max_long_queue_bytes: MAX_LONG_QUEUE_BYTES,
             batch_bytes: 0,
-            patience: Duration::ZERO,
+            patience: None,
             long_since: None,
             is_congested: false,
             active: 0,
+            long_queues: 0,
             check_at: Time::ZERO,
             unchecked_bytes: 0,
         }
@@ -136,7 +151,7 @@ impl Workers {
     }
 
     /// Lets queues exceed their relay's part of the length for so long, but never the whole length.
-    pub fn set_patience(&mut self, patience: Duration) {
+    pub fn set_patience(&mut self, patience: Option<Duration>) {
         self.patience = patience;
     }
 
@@ -169,6 +184,7 @@ impl Workers {
             path,
             sent_bytes: 0,
             consumed_bytes: 0,
+            lag: LagMeter::default(),
             sent_at: Time::ZERO,
             moved_at: now,
             disk_busy_until: Time::ZERO,
@@ -209,6 +225,7 @@ impl Workers {
         if let Some(worker) = self.queues.get_mut(&link).filter(|worker| bytes > worker.consumed_bytes) {
             worker.consumed_bytes = bytes.min(worker.sent_bytes);
             worker.moved_at = now;
+            worker.lag.acknowledged(now, worker.consumed_bytes);
         }
     }
 
@@ -291,11 +308,15 @@ impl Workers {
     pub fn is_congested(&mut self, now: Time, relays: u64) -> bool {
         if now >= self.check_at || self.unchecked_bytes >= CHECK_EVERY_BYTES {
             (self.check_at, self.unchecked_bytes) = (now + CHECK_EVERY, 0);
-            let (active, behind) = self.count_active_and_behind(now, relays);
-            self.long_since = are_many_behind((active, behind)).then(|| self.long_since.unwrap_or(now));
-            let is_pressing =
-                |since| now >= since + self.patience || are_many_behind(self.count_active_and_behind(now, 1));
-            let is_congested = self.long_since.is_some_and(is_pressing) || self.waits_for_disks(now);
+            let long_bytes = self.long_queue_bytes();
+            self.long_queues =
+                self.queues.values().filter(|it| it.queued_bytes() > long_bytes).count() as u64;
+            let (active, behind) = self.count_active_and_behind(now, self.part_of_long_queue(relays));
+            let is_too_fast = match self.patience {
+                Some(patience) => self.is_too_fast_under_a_cap(now, relays, patience),
+                None => are_many_behind((active, behind)),
+            };
+            let is_congested = is_too_fast || self.waits_for_disks(now);
             mark!("long queues do not yet pause a capped link", self.long_since.is_some() && !is_congested);
             if is_congested != self.is_congested {
                 tracing::debug!(is_congested, active, behind, "the workers' queues have changed");
@@ -305,11 +326,45 @@ impl Workers {
         self.is_congested
     }
 
-    /// Whether over one worker in eight has a queue that has not moved for so long. One that is shorter than a worker
-    /// acknowledges at once may well have arrived.
-    pub fn are_many_kept_waiting(&self, now: Time, wait: Duration) -> bool {
-        let is_waiting = |it: &&WorkerQueue| it.queued_bytes() >= ACK_BYTES && now >= it.moved_at + wait;
-        self.queues.values().filter(is_waiting).count() > (self.queues.len() / 8).max(1)
+    /// The cap bounds how fast queues grow, so a minority of slow workers pauses the link only when theirs are about to drop.
+    fn is_too_fast_under_a_cap(&mut self, now: Time, relays: u64, patience: Duration) -> bool {
+        let recent = self.recent();
+        let are_most_beyond = |bytes| {
+            2 * recent.iter().filter(|it| it.queued_bytes() > bytes && it.is_moving(now)).count()
+                > recent.len()
+        };
+        let (are_long, are_very_long) =
+            (are_most_beyond(self.part_of_long_queue(relays)), are_most_beyond(self.part_of_long_queue(1)));
+        self.long_since = are_long.then(|| self.long_since.unwrap_or(now));
+        are_very_long
+            || self.long_since.is_some_and(|since| now >= since + patience)
+            || are_many_behind(self.count_active_and_behind(now, self.nearly_full_bytes()))
+    }
+
+    /// The workers that were last sent something.
+    fn recent(&self) -> Vec<&WorkerQueue> {
+        let mut workers = Vec::from_iter(self.queues.values().filter(|it| it.sent_bytes > 0));
+        if workers.len() > RECENT_WORKERS {
+            let since =
+                workers.select_nth_unstable_by_key(RECENT_WORKERS - 1, |it| Reverse(it.sent_at)).1.sent_at;
+            workers.retain(|it| it.sent_at >= since);
+        }
+        workers
+    }
+
+    /// How long copies take to arrive, at the median of the recent workers. So a few slow ones do not count.
+    pub fn lag(&self, now: Time) -> Option<Duration> {
+        let recent =
+            Some(self.recent()).filter(|all| all.iter().any(|it| now < it.sent_at + LAG_LAPSES_AFTER))?;
+        let mut lags = Vec::from_iter(recent.iter().map(|it| it.lag.lag(now)));
+        lags.sort_unstable();
+        Some(lags[lags.len() / 2].min(LAG_LAPSES_AFTER))
+    }
+
+    /// Whether half of the recent workers are still taking their copies in.
+    pub fn is_delivering(&self, now: Time) -> bool {
+        let recent = self.recent();
+        2 * recent.iter().filter(|it| it.lag.is_waiting() && it.is_moving(now)).count() >= recent.len().max(1)
     }
 
     /// How many were taking part in the stream, at the last check for congestion.
@@ -319,24 +374,26 @@ impl Workers {
 
     /// Whether queues that wait for disks are about to drop. As the master does, it leaves one worker in 32 behind.
     fn waits_for_disks(&self, now: Time) -> bool {
-        let half_full_bytes = self.full_queue_bytes() / 2;
+        let nearly_full_bytes = self.nearly_full_bytes();
         let is_waiting = |worker: &&WorkerQueue| {
             let is_working = now < worker.disk_busy_until && now < worker.moved_at + BUSY_DISK_HANGS_AFTER;
-            is_working && worker.queued_bytes() > half_full_bytes
+            is_working && worker.queued_bytes() > nearly_full_bytes
         };
         self.queues.values().filter(is_waiting).count() > (self.queues.len() + 16) / 32
     }
 
-    /// How many workers are taking part in the stream, and how many of those have a long queue.
-    fn count_active_and_behind(&self, now: Time, relays: u64) -> (usize, usize) {
-        // The relays divide the length, since what waits at one can no longer go through a faster one.
-        let long_bytes = (self.long_queue_bytes() / relays).max(MIN_LONG_QUEUE_BYTES)
-            + BATCHES_UNDER_WAY * self.batch_bytes;
+    /// The relays divide the length, since what waits at one can no longer go through a faster one.
+    fn part_of_long_queue(&self, relays: u64) -> u64 {
+        (self.long_queue_bytes() / relays).max(MIN_LONG_QUEUE_BYTES) + BATCHES_UNDER_WAY * self.batch_bytes
+    }
+
+    /// How many workers are taking part in the stream, and how many of those have a queue beyond `long_bytes`.
+    fn count_active_and_behind(&self, now: Time, long_bytes: u64) -> (usize, usize) {
         let (mut active, mut behind) = (0, 0);
         for worker in self.queues.values() {
             if worker.queued_bytes() <= long_bytes {
                 active += usize::from(now < worker.sent_at + INACTIVE_AFTER);
-            } else if now < worker.moved_at + INACTIVE_AFTER {
+            } else if worker.is_moving(now) {
                 active += 1;
                 behind += 1;
             }
@@ -345,7 +402,21 @@ impl Workers {
     }
 
     fn full_queue_bytes(&self) -> u64 {
+        self.usual_full_bytes().max(self.stretched_queue_bytes())
+    }
+
+    fn nearly_full_bytes(&self) -> u64 {
+        self.full_queue_bytes() - self.usual_full_bytes() / 2
+    }
+
+    fn usual_full_bytes(&self) -> u64 {
         FULL_PER_LONG * (self.long_queue_bytes() + self.batch_bytes)
+    }
+
+    /// Under a relay's cap, the long queues divide the memory among them.
+    fn stretched_queue_bytes(&self) -> u64 {
+        let part_bytes = self.all_queues_bytes / self.long_queues.max(1);
+        self.patience.map_or(0, |_| part_bytes.min(MAX_STRETCHED_QUEUE_BYTES))
     }
 
     fn long_queue_bytes(&self) -> u64 {

@@ -483,7 +483,7 @@ impl Transport for MulticastTransport {
         Some(self.open.as_ref()?.datagrams.mtu)
     }
 
-    fn has_room_for_stream(&self) -> bool {
+    fn has_room_for_stream(&self, _: usize) -> bool {
         self.is_connected() && self.queue.has_room(self.rate.bits_per_second(), &self.throughput)
     }
 
@@ -547,7 +547,7 @@ impl Transport for MulticastTransport {
 
     fn room_for_fetch(&self, fetch: FetchId) -> Room {
         match self.links.workers.address_of(fetch.link) {
-            Some(_) if self.has_room_for_stream() => Room::Free,
+            Some(_) if self.has_room_for_stream(0) => Room::Free,
             Some(_) => Room::Full,
             None => Room::Closed,
         }

@@ -27,7 +27,7 @@ use reshuffle_wire::{
     message::{self, DecodeError, Malformed},
     numbering::Numbering,
     pool::Buffer,
-    relay::{ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
+    relay::{ACK_AT_ONCE_BYTES, ACK_BYTES, FetchList, FromRelay, ToRelay, address_of},
     repair::Assembler,
     voucher::{Claim, Verdict},
 };
@@ -400,11 +400,12 @@ impl Transport for Upstream {
             return self.receive_multicast(now, body.share(), cache, out);
         }
         let Some(connection) = self.links.heard(now, link) else { return };
+        let is_timed = self.kind == TransportKind::Relays && body.len() as u64 >= ACK_AT_ONCE_BYTES;
         if let Err(error) = connection.receive(now, body, self.member.as_mut(), &mut self.vouchers, cache) {
             tracing::warn!(%error, "hung up on a relay");
             out.close(link);
             self.links.closed(now, link);
-        } else if connection.consumed_bytes >= connection.acked_bytes + ACK_BYTES {
+        } else if is_timed || connection.consumed_bytes >= connection.acked_bytes + ACK_BYTES {
             connection.acked_bytes = connection.consumed_bytes;
             out.send(link, &ToRelay::Consumed { bytes: connection.consumed_bytes });
         }
