@@ -47,6 +47,7 @@ FIRST_SEEDS = {
     "file order": 30_000_000_000,
     "refills": 20_000_000_000,
     "slow senders": 21_000_000_000,
+    "slow relays": 22_500_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "mixtures between peers": 202_000_000_000,
@@ -56,7 +57,7 @@ FIRST_SEEDS = {
     "takedowns": 700_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
-THINNED = {"slow senders": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
+THINNED = {"slow senders": 20, "slow relays": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
 # Each round of seeds is as long as all before it, until so many have failed.
 FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
@@ -89,7 +90,21 @@ TAKEDOWN_BUGS = {
         (GATE, "|it| it.asks >= self.watch.asks)", "|_| true)")
     ],
 }
+RELAY_TRANSPORT = "sender/src/relay_transport.rs"
+RELAY_BUGS = {
+    "await a credit for an offer that was taken back": [
+        (
+            RELAY_TRANSPORT,
+            "window.credit = Credit::None;",
+            "window.credit = Credit::AskedFor { number: 0 };",
+        )
+    ],
+    "forget the bursts that are taken back from a slow relay": [
+        (RELAY_TRANSPORT, "self.events.extend(taken.map(", "drop(taken.map(")
+    ],
+}
 BUGS = TAKEDOWN_BUGS | {
+    **RELAY_BUGS,
     "trust a sample that is decoded with a stored XOR": [
         (
             "worker/src/tasks/braid.rs",
@@ -496,6 +511,7 @@ FOR_THE_SIMULATION_ONLY = {
     *TAKEDOWN_BUGS,
     "take a source's place in its rows from the present mix alone",
     "repeat no late fetch",
+    *RELAY_BUGS,
     "refill from no last owner",
     "refill from senders",
     "take a slice away from trainers that have gone back to it",
@@ -542,6 +558,7 @@ ONLY_IN = {
     "takedown": "takedowns",
     r"\bmix\b": "mixes",
     "late fetch": "slow senders",
+    "credit|slow relay": "slow relays",
     "refill": "refills",
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",

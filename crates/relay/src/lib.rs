@@ -30,7 +30,7 @@ use reshuffle_wire::{
     message::{self, DecodeError, Malformed},
     numbering::Numbering,
     record::JobName,
-    relay::{Address, Caller, CreditFor, FromRelay, Purpose, ToRelay},
+    relay::{Address, Caller, FromRelay, Purpose, Terms, ToRelay},
     version::OtherVersion,
 };
 
@@ -307,10 +307,18 @@ impl Relay {
         }
     }
 
-    /// Whether the stream and the fetches must wait, because workers would miss them or drop them.
+    /// The master's verdict lapses with the master.
+    fn intake(&self) -> Intake {
+        if self.master.is_welcomed() { self.intake } else { Intake::Free }
+    }
+
+    /// Whether the stream and the fetches must wait, because workers would miss them or drop them. A slow relay also
+    /// holds them until it has delivered the last, since only what has not crossed can be taken back.
     fn is_paused(&mut self, now: Time) -> bool {
         let is_new = self.first_sender_at.is_some_and(|at| now < at + WAIT_FOR_WORKERS);
-        (is_new && self.workers.len() < self.job_workers) || self.workers.is_congested(now, self.job_relays)
+        (is_new && self.workers.len() < self.job_workers)
+            || self.workers.is_congested(now, self.job_relays)
+            || (self.intake() != Intake::Free && self.workers.is_delivering(now))
     }
 
     /// Delivers what has crossed the link by now, and returns when to look again, unless the link is idle.
@@ -350,11 +358,15 @@ impl Relay {
 
     /// Calls for as much of the stream as this relay will soon pass on. Returns when to look again.
     fn grant_credits(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
-        // Only a master would take its verdict back.
-        let intake = if self.master.is_welcomed() { self.intake } else { Intake::Free };
-        // What waits at a lone relay has no other way to go.
-        let usual = if self.job_relays > 1 { CreditFor::Large } else { CreditFor::None };
-        self.senders.tell_what_needs_credit(if intake == Intake::Free { usual } else { CreditFor::All }, out);
+        let intake = self.intake();
+        let terms = match intake {
+            // What waits at a lone relay has no other way to go.
+            Intake::Free if self.job_relays == 1 => Terms::Window,
+            Intake::Free => Terms::CreditIfLarge,
+            Intake::OneByOne => Terms::Credit,
+            Intake::Closed => Terms::Closed,
+        };
+        self.senders.tell_terms(terms, out);
         if !self.credits.has_offers() {
             return None;
         }

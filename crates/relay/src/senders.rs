@@ -11,7 +11,7 @@ use reshuffle_node::{
 use reshuffle_wire::{
     frame::Incarnation,
     message::Malformed,
-    relay::{CreditFor, FromRelay, MAX_UNCONFIRMED_BYTES},
+    relay::{FromRelay, MAX_UNCONFIRMED_BYTES, Terms},
 };
 
 /// Senders ping twice a second, so one this quiet is paused or cut off.
@@ -39,7 +39,7 @@ pub struct SenderLink {
     /// Crossed or withdrawn.
     pub forwarded_bytes: u64,
     pub ack_is_due: bool,
-    told_credit_for: CreditFor,
+    told_terms: Terms,
     fruitless: Fruitless,
     pub backlog: Backlog,
 }
@@ -88,7 +88,7 @@ impl Senders {
             received_bytes: 0,
             forwarded_bytes: 0,
             ack_is_due: true,
-            told_credit_for: CreditFor::None,
+            told_terms: Terms::Window,
             fruitless: Fruitless::default(),
             backlog: Backlog::default(),
         };
@@ -136,10 +136,10 @@ impl Senders {
         }
     }
 
-    pub fn tell_what_needs_credit(&mut self, credit_for: CreditFor, out: &mut Outbox) {
+    pub fn tell_terms(&mut self, terms: Terms, out: &mut Outbox) {
         for (&link, sender) in &mut self.links {
-            if mem::replace(&mut sender.told_credit_for, credit_for) != credit_for {
-                out.send(link, &FromRelay::NeedsCredit(credit_for));
+            if mem::replace(&mut sender.told_terms, terms) != terms {
+                out.send(link, &FromRelay::Terms(terms));
             }
         }
     }

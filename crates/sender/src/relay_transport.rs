@@ -17,7 +17,7 @@ use reshuffle_wire::{
     frame::{BlockId, Incarnation},
     message,
     numbering::Numbering,
-    relay::{CreditFor, Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Offer, Purpose, ToRelay, burst_head},
+    relay::{Envelope, FromRelay, MAX_UNCONFIRMED_BYTES, Offer, Purpose, Terms, ToRelay, burst_head},
 };
 
 use super::transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport};
@@ -57,7 +57,7 @@ struct Window {
     serial: u64,
     /// The number of the stream's last burst that went this way.
     last_burst: u64,
-    credit_for: CreditFor,
+    terms: Terms,
     credit: Credit,
     /// The ends and lengths of the bursts that went against credits, and have yet to cross. They take none of the window.
     credited: VecDeque<(u64, u64)>,
@@ -81,7 +81,7 @@ impl Window {
     }
 
     fn may_send_more(&self) -> bool {
-        self.sent_bytes - self.forwarded_bytes < MAX_UNCONFIRMED_BYTES
+        self.sent_bytes - self.forwarded_bytes < MAX_UNCONFIRMED_BYTES.max(self.advertised_bytes)
     }
 
     fn has_room(&self) -> bool {
@@ -95,16 +95,22 @@ impl Window {
     }
 
     fn needs_credit(&self, bytes: usize) -> bool {
-        match self.credit_for {
-            CreditFor::None => false,
-            CreditFor::Large => bytes as u64 > self.window_bytes(),
-            CreditFor::All => true,
+        match self.terms {
+            Terms::Window => false,
+            Terms::CreditIfLarge => bytes as u64 > self.window_bytes(),
+            Terms::Credit | Terms::Closed => true,
         }
     }
 
     /// Whether a burst of the stream may go this way.
     fn takes(&self, bytes: usize) -> bool {
-        if self.has_credit() { self.may_send_more() } else { !self.needs_credit(bytes) && self.has_room() }
+        if self.terms == Terms::Closed {
+            false
+        } else if self.has_credit() {
+            self.may_send_more()
+        } else {
+            !self.needs_credit(bytes) && self.has_room()
+        }
     }
 
     /// Of the relays that take it, the first by this gets the next burst: one that has granted a credit, with the shortest
@@ -144,6 +150,22 @@ impl RelayTransport {
             offers: 0,
             idle_since: None,
             give_up_at: None,
+        }
+    }
+
+    /// Withdraws what waits at closed relays, so that it can go through another. A burst that crosses meanwhile comes twice.
+    fn take_bursts_back(&mut self, out: &mut Outbox) {
+        if !self.relays.any_confirmed(|link| matches!(link.state.terms, Terms::Window | Terms::CreditIfLarge))
+        {
+            return;
+        }
+        for link in self.relays.confirmed() {
+            if link.state.terms == Terms::Closed && !link.state.unconfirmed.is_empty() {
+                mark!("a sender takes its bursts back from a slow relay");
+                out.send(link.id, &ToRelay::Withdraw);
+                let taken = link.state.unconfirmed.drain(..);
+                self.events.extend(taken.map(|(_, chunk, burst)| Event::Returned(chunk, burst)));
+            }
         }
     }
 
@@ -200,7 +222,7 @@ impl Transport for RelayTransport {
                     self.events.push_back(Event::Crossed(chunk));
                 }
             }
-            Ok(FromRelay::NeedsCredit(credit_for)) => window.credit_for = credit_for,
+            Ok(FromRelay::Terms(terms)) => window.terms = terms,
             Ok(FromRelay::Credit { number }) => {
                 // The relay has since heard that an earlier offer is off, and has called on another sender.
                 if window.credit == (Credit::AskedFor { number }) {
@@ -234,6 +256,7 @@ impl Transport for RelayTransport {
         let hello = |numbering| ToRelay::hello_sender(numbering, self.incarnation);
         self.relays.poll(now, out, hello, |_| true);
         self.return_lost_bursts();
+        self.take_bursts_back(out);
     }
 
     fn due_at(&mut self, _: Time) -> Option<Time> {
@@ -297,8 +320,8 @@ impl Transport for RelayTransport {
         }
         link.state.count_sent(now, &burst);
         if link.state.has_credit() {
-            mark!("a burst goes against a credit", true);
-            mark!("a slow relay takes a burst by itself", link.state.credit_for == CreditFor::All);
+            mark!("a burst goes against a credit");
+            mark!("a slow relay takes a burst by itself", link.state.terms == Terms::Credit);
             link.state.credit = Credit::None;
             link.state.credited.push_back((link.state.sent_bytes, bytes as u64));
         }
@@ -412,14 +435,14 @@ mod tests {
         transport.receive(now, LinkId(link), &message::encode(&said)[LENGTH_BYTES..], &mut Outbox::default());
     }
 
-    fn with_two_relays(credit_for: [CreditFor; 2]) -> RelayTransport {
+    fn with_two_relays(terms: [Terms; 2]) -> RelayTransport {
         let (mut transport, out) = (RelayTransport::new(Incarnation(1)), &mut Outbox::default());
         let relay = |number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number) };
         transport.obey(Order::Relays(vec![relay(0), relay(1)]), out);
         transport.poll(Time::ZERO, out);
-        for (link, credit_for) in (1..).zip(credit_for) {
+        for (link, terms) in (1..).zip(terms) {
             confirm(&mut transport, LinkId(link), 0);
-            tell(&mut transport, Time::ZERO, link, FromRelay::NeedsCredit(credit_for));
+            tell(&mut transport, Time::ZERO, link, FromRelay::Terms(terms));
         }
         transport
     }
@@ -440,7 +463,7 @@ mod tests {
 
     #[test]
     fn a_slow_relay_gets_no_burst_that_it_has_not_called_for() {
-        let transport = &mut with_two_relays([CreditFor::All, CreditFor::Large]);
+        let transport = &mut with_two_relays([Terms::Credit, Terms::CreditIfLarge]);
         while transport.has_room_for_stream(BURST_BYTES as usize) {
             assert_eq!(send_one(transport), LinkId(2));
         }
@@ -451,8 +474,21 @@ mod tests {
     }
 
     #[test]
+    fn bursts_are_taken_back_from_a_closed_relay_only_if_another_takes_them() {
+        for (other, is_taken_back) in [(Terms::CreditIfLarge, true), (Terms::Credit, false)] {
+            let transport = &mut with_two_relays([Terms::CreditIfLarge, other]);
+            assert_eq!(send_one(transport), LinkId(1));
+            tell(transport, ms(0), 1, FromRelay::Terms(Terms::Closed));
+            transport.poll(ms(0), &mut Outbox::default());
+            confirm(transport, LinkId(1), BURST_BYTES);
+            assert_eq!(matches!(transport.next_event().unwrap(), Event::Returned(..)), is_taken_back);
+            assert!(transport.next_event().is_none());
+        }
+    }
+
+    #[test]
     fn an_idle_sender_gives_up_its_offers_and_credits_and_ignores_a_late_one() {
-        let transport = &mut with_two_relays([CreditFor::Large; 2]);
+        let transport = &mut with_two_relays([Terms::CreditIfLarge; 2]);
         assert!(!transport.has_room_for_stream(LARGE));
         assert_eq!(offers(transport, ms(0), Some(LARGE)), [Some(1), Some(2)]);
         assert_eq!(offers(transport, ms(500), Some(LARGE)), []);
@@ -467,7 +503,7 @@ mod tests {
 
     #[test]
     fn a_burst_against_a_credit_leaves_the_window_to_fetches() {
-        let transport = &mut with_two_relays([CreditFor::Large; 2]);
+        let transport = &mut with_two_relays([Terms::CreditIfLarge; 2]);
         offers(transport, ms(0), Some(LARGE));
         tell(transport, ms(0), 1, FromRelay::Credit { number: 1 });
         let frames = Bytes::from(vec![0; LARGE]);

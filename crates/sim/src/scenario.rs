@@ -82,6 +82,9 @@ pub const FIRST_SLOW_SENDER_SEED: u64 = 21_000_000_000;
 /// From here on, samples are large enough to fill the queues of several relays, whose links keep being cut.
 pub const FIRST_LARGE_BURSTS_SEED: u64 = 22_000_000_000;
 
+/// From here on, such jobs have slow relays, and meet loss, wipes and crashes.
+pub const FIRST_SLOW_RELAY_SEED: u64 = 22_500_000_000;
+
 /// What a sample is reckoned to take on the link beside its own bytes.
 pub const OVERHEAD_BYTES: u64 = 100;
 
@@ -119,6 +122,8 @@ pub struct Scenario {
     /// Only one fault is injected, in the second epoch or later, so what it takes from the senders can be judged.
     pub has_one_loss: bool,
     pub slow_sender: Option<usize>,
+    /// The first so many relays.
+    pub slow_relays: usize,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -190,6 +195,7 @@ impl Scenario {
             FIRST_FILE_ORDER_SEED.. => {
                 return Self::draw_job(seed - FIRST_FILE_ORDER_SEED + FIRST_PEERS_SEED);
             }
+            FIRST_SLOW_RELAY_SEED.. => return Self::slow_relays(random),
             FIRST_LARGE_BURSTS_SEED.. => return Self::large_bursts(random),
             FIRST_SLOW_SENDER_SEED.. => return Self::slow_sender(random),
             FIRST_REFILL_SEED.. => return Self::one_loss(random),
@@ -302,6 +308,7 @@ impl Scenario {
             stalling_workers: 0,
             has_one_loss: false,
             slow_sender: None,
+            slow_relays: 0,
             masters: 1,
             shares_a_ledger: true,
             job: None,
@@ -690,7 +697,7 @@ impl Scenario {
     }
 
     /// Other jobs' samples are so small that no worker's queue at a relay is ever long.
-    fn large_bursts(random: &mut Random) -> Self {
+    pub(crate) fn large_bursts(random: &mut Random) -> Self {
         let members = 4 + random.below(5);
         let sizes = (0..members * 6).map(|_| random.scale(200_000..1_500_000)).collect();
         let mut scenario = Self::plain(MemoryCorpus::new(sizes, u32::MAX), members, random);

@@ -385,6 +385,7 @@ impl World {
         self.cut_off_if_releasing(end, &body);
         self.restart_all_if_evicting();
         self.delay_a_slow_owner(end, body.len());
+        self.delay_a_slow_relay(end, body.len());
         if let Some(body) = self.as_a_bad_peer_sends(end, body) {
             self.transmit(end.other(), Packet::Message(body));
         }

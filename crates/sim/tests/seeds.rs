@@ -4,9 +4,9 @@ use reshuffle_sim::{
     FIRST_CHANGES_SEED, FIRST_DAMAGE_SEED, FIRST_FORGERY_SEED, FIRST_LARGE_BURSTS_SEED, FIRST_LAUNCH_SEED,
     FIRST_LEDGER_SEED, FIRST_MIXTURE_SEED, FIRST_MULTICAST_SEED, FIRST_OPEN_EVICTION_SEED,
     FIRST_OPERATOR_SEED, FIRST_PEERS_SEED, FIRST_READERS_SEED, FIRST_REFILL_SEED, FIRST_REGROUPING_SEED,
-    FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_SLOW_SENDER_SEED,
-    FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED, Fault, limits,
-    run, sweep,
+    FIRST_REPLACEMENT_SEED, FIRST_ROUNDS_SEED, FIRST_SLOW_OWNER_SEED, FIRST_SLOW_RELAY_SEED,
+    FIRST_SLOW_SENDER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
+    FIRST_VALIDATION_SEED, Fault, limits, run, sweep,
 };
 
 /// About 750 of these start normally, and the rest early.
@@ -131,12 +131,19 @@ fn only_a_broken_machine_that_the_job_can_do_without_is_told_to_leave() {
 fn the_promises_hold_while_relays_fall_behind_with_large_bursts() {
     let swept = sweep(FIRST_LARGE_BURSTS_SEED..FIRST_LARGE_BURSTS_SEED + 10);
     assert_eq!(swept.failures, Default::default());
+    for mark in ["a burst goes against a credit", "long queues do not yet pause a capped link"] {
+        assert!(swept.total.marks.contains(mark), "{mark}");
+    }
+}
+
+#[test]
+fn the_promises_hold_while_some_relays_are_slow() {
+    let swept = sweep(FIRST_SLOW_RELAY_SEED..FIRST_SLOW_RELAY_SEED + 12);
+    assert_eq!(swept.failures, Default::default());
     for mark in [
-        "a burst goes against a credit",
         "a sender gives up a credit",
         "a slow relay takes a burst by itself",
-        "a slow relay gets none of the end of a stream",
-        "long queues do not yet pause a capped link",
+        "a sender takes its bursts back from a slow relay",
     ] {
         assert!(swept.total.marks.contains(mark), "{mark}");
     }

@@ -84,14 +84,17 @@ pub struct Offer {
     pub bytes: u32,
 }
 
-/// Which bursts of the stream a relay takes only against a credit.
+/// On what terms a relay takes a burst of the stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CreditFor {
+pub enum Terms {
+    /// Whenever the sender's window has room.
     #[default]
-    None,
-    /// Those that are larger than the sender's window.
-    Large,
-    All,
+    Window,
+    /// One that is larger than that window needs a credit.
+    CreditIfLarge,
+    Credit,
+    /// It takes none, and what waits there would arrive sooner through another relay.
+    Closed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -246,7 +249,7 @@ pub enum FromRelay {
     /// To a sender: this `Fetch` has become urgent.
     Hurry { ticket: u64 },
     /// To a sender, whenever it changes.
-    NeedsCredit(CreditFor),
+    Terms(Terms),
     /// To a sender: its [`Offer`] is granted. It sends any one burst of the stream at once, or gives the credit up.
     Credit { number: u64 },
 }

@@ -10,8 +10,12 @@ use reshuffle_wire::{
 };
 
 use super::{
-    Director, Phase, delivery::Delivery, early_start::NEARLY_WHOLE, legs::leg_after, pace::recent_pace,
-    segments::SegmentScheduler,
+    Director, Phase,
+    delivery::Delivery,
+    early_start::NEARLY_WHOLE,
+    legs::leg_after,
+    pace::recent_pace,
+    segments::{SegmentScheduler, blocks_at_relays},
 };
 
 impl Director {
@@ -214,6 +218,8 @@ impl Director {
         }
         self.delivery = goal.map(|goal| {
             let relays = if self.log.link.uses_relays() { self.relays.len() } else { 0 };
+            let senders = self.nodes.values().filter(|node| node.kind.report().is_some()).count();
+            let relays = blocks_at_relays(relays, senders);
             let segments = match goal {
                 Goal { by_files: Some(_), .. } => SegmentScheduler::by_files(self.spec().sizes.bytes()),
                 Goal { early_start: Some(_), .. } if !self.has_rounds() => self.scheduler_in_reading_order(),

@@ -69,10 +69,10 @@ struct Silence {
 }
 
 impl SegmentScheduler {
-    /// `stream_bytes` need only be a rough guess. A chunk stays in hand until it has crossed, and a sender may have a whole
-    /// block waiting at each of the `relays`. Only what it has beyond those can be read ahead.
-    pub fn new(stream_bytes: u64, relays: usize) -> Self {
-        let least_bytes = LEAST_IN_HAND_BYTES + relays as u64 * MAX_PAYLOAD_BYTES;
+    /// `stream_bytes` need only be a rough guess. A chunk stays in hand until it has crossed, and a sender may have so many
+    /// `blocks` waiting at relays. Only what it has beyond those can be read ahead.
+    pub fn new(stream_bytes: u64, blocks: usize) -> Self {
+        let least_bytes = LEAST_IN_HAND_BYTES + blocks as u64 * MAX_PAYLOAD_BYTES;
         Self::with(segments_in(CHUNK_BYTES, stream_bytes), CHUNKS_A_SENDER)
             .keeping_in_hand(least_bytes, stream_bytes)
     }
@@ -355,6 +355,11 @@ impl SegmentScheduler {
     pub fn is_over(&self) -> bool {
         self.sent.len() == SEGMENTS as usize
     }
+}
+
+/// Room for what one sender has waiting at all relays. Each calls for a few blocks at a time, from the senders in turn.
+pub fn blocks_at_relays(relays: usize, senders: usize) -> usize {
+    relays.min(6 * relays / senders.max(1))
 }
 
 /// How many segments of a stream make a chunk of about so many bytes.
