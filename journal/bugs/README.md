@@ -203,6 +203,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
 - [An addition took takedowns and views for samples](changes/an-addition-took-takedowns-for-samples.md)
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
+- [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
+- [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
 - [On WebDAV one takedown overwrote another, or left half a file](changes/webdav-overwrote-a-takedown.md)
 - [A link that moved on took a running job along](changes/a-link-took-a-job-along.md)
 - [The former manifest at a URL did not serve all jobs](changes/a-former-manifest-at-a-url-was-of-no-use.md)
@@ -262,6 +264,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A trial and its job missed each other's drops](changes/two-schemes-under-one-name.md)
 - [Indexing anew brought an unnamed job's dropped samples back](changes/indexing-anew-brought-an-unnamed-jobs-drops-back.md)
 - [An addition changed epochs that were not noted](changes/an-addition-changed-epochs-that-were-not-noted.md)
+- [A job that stopped just after a release had not noted it](changes/a-release-came-before-its-note.md)
+- [A repeated change was refused for an earlier failure](changes/a-repeated-change-was-refused-for-an-earlier-failure.md)
 - [The batch script overrode a settings file](changes/the-batch-script-overrode-a-settings-file.md)
 - [Change files that could not be read counted as none](changes/unread-change-files-counted-as-none.md)
 - [A master vouched for a record that lacked a takedown](changes/a-master-vouched-for-a-record-that-lacked-a-takedown.md)
