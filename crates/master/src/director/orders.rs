@@ -66,7 +66,7 @@ impl Director {
         self.send_orders(orders, out);
     }
 
-    /// Moves rate away from those that leave theirs unused. Relays say so as it happens, and senders in their reports.
+    /// Moves rate away from those that leave theirs unused. Relays say how they stand as that changes, and senders in their reports.
     pub(super) fn divide_the_cap(&mut self, now: Time) {
         if self.relay_loads.is_due(now) {
             self.relay_loads.update(now, self.fraction_delivered());

@@ -1,7 +1,6 @@
-//! Dividing the cap among the relays. One that cannot pass on all of its share would leave that much of the
-//! link idle, so it yields some to the others, and wins it back while it keeps up, slowly at first. One that no sender reaches
-//! yields at once, and has its share back as soon as one does, since that says nothing of its speed. Under multicast the
-//! senders take the relays' place, and the same holds for one that has been given no segments.
+//! Dividing the cap among the senders, where they stand in for relays. One that cannot use all of its share would leave that
+//! much of the link idle, so it yields some to the others, and wins it back while it keeps up, slowly at first. One that has
+//! been given no segments yields at once, and has its share back as soon as it has some, since that says nothing of its speed.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,7 +14,6 @@ const HAS_RECOVERED_AFTER_WEIGHINGS: u32 = 12;
 const WHEN_RECOVERED: f64 = 1.08;
 /// Repairs and fetches cannot go round a slow relay, so it must keep something.
 const LEAST_WEIGHT: f64 = 0.125;
-/// A relay says twice in each weighing that it has no sender.
 const UNFED_FOR_WEIGHINGS: u32 = 3;
 
 #[derive(Default)]
@@ -32,7 +30,7 @@ struct Weight {
     /// Since the last weighing.
     was_hindered: bool,
     unhindered_for: u32,
-    /// For so many more weighings it is taken to have no sender.
+    /// For so many more weighings it is taken to have no segments.
     unfed_for: u32,
 }
 
