@@ -58,6 +58,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Vouchers](vouchers.md): checking a peer's labels without the manifest
 - [Slow owners](slow-owners.md): when senders take over under `peers`
 - [A slow relay must not hold up the link](a-slow-relay.md): dividing the cap among relays
+- [Credits from relays](credits-from-relays.md): what waits at a relay, and who gets the cap
 - [A link between sites](a-link-between-sites.md): long round trips
 - [A sender that never stalls, and a place for transports](a-sender-that-never-stalls.md): planning beside the event loop
 - [A slow multicast epoch under heavy loss](a-slow-epoch-under-heavy-loss.md)
