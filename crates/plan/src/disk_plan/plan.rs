@@ -245,6 +245,11 @@ impl DiskPlan {
             && self.totals().awaited == 0
     }
 
+    /// About how many records have to come until it [is complete](Self::is_complete).
+    pub fn missing_records(&self) -> u32 {
+        self.totals().awaited.max(self.totals().slice_missing.saturating_sub(self.given_up.len() as u32))
+    }
+
     /// The slice may do without this sample, which is fetched again only if it is pinned. It keeps its room.
     pub fn give_up(&mut self, sample: SampleId) {
         self.unpin(sample);

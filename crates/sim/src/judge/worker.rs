@@ -108,6 +108,8 @@ struct Knowledge {
     validation_bytes: u64,
     /// The worker's last word to the master was that it holds the coming slice.
     acknowledged: bool,
+    /// That word could lead to a release or the end of a filling, so the slice must have been read back.
+    has_read_back: bool,
     /// As of its first needs for each epoch: copies that it had freed, or that the stream does not offer.
     wanted_though_held: BTreeMap<Epoch, BTreeSet<SampleId>>,
     /// The latest of each local rank.
@@ -414,8 +416,16 @@ impl WorkerWatch {
             );
         }
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
-        if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
+        let is_filling = known.goal.is_some_and(|it| it.early_start == Some(EarlyStart::Released));
+        let is_new = !mem::replace(&mut known.acknowledged, is_ready) && is_ready;
+        let must_have_read_back = is_ready && (report.asking.is_some() || is_filling);
+        let had_read_back = mem::replace(&mut known.has_read_back, must_have_read_back);
+        if must_have_read_back && (is_new || !had_read_back) {
             self.disk.check_read_back(known.vouched_for(), "acknowledged")?;
+        } else if is_new {
+            self.disk.check_durable(known.vouched_for(), "acknowledged")?;
+        }
+        if is_new {
             let part =
                 known.validation.samples().into_iter().filter(|&it| !self.disk.was_damaged_at_the_start(it));
             self.disk.check_durable(part, "acknowledged validation")?;
@@ -460,7 +470,8 @@ impl WorkerWatch {
         if !self.process.acknowledged {
             return Ok(());
         }
-        self.disk.check_read_back(self.process.vouched_for(), "acknowledged before the power went")
+        let check = if self.process.has_read_back { DiskWatch::check_read_back } else { DiskWatch::check_durable };
+        check(&self.disk, self.process.vouched_for(), "acknowledged before the power went")
     }
 
     fn check_needs(&mut self, needs: &Needs, slices: &mut Slices) -> Verdict {

@@ -71,6 +71,8 @@ pub struct Demands {
     pub asked_for: Option<PortionId>,
     /// Whether the master has been told that the slice which trainers ask for is ready.
     pub has_said_ready: bool,
+    /// Whether nothing can be released before trainers ask anew, and they read nothing of the coming slice yet.
+    pub may_put_off_checks: bool,
 }
 
 impl SampleCache {
@@ -150,7 +152,7 @@ impl SampleCache {
     /// Trainers do not expect to read this sample again, so in time its room goes to the next epoch.
     pub fn discard(&mut self, sample: SampleId, discard: Discard) {
         self.policy.plan.discard(sample, discard);
-        self.pipeline.checks.trust.epoch_end.note_discard();
+        self.pipeline.checks.trust.epoch_end.note_discard(self.policy.plan.unread_samples());
         self.policy.changes += 1;
     }
 
@@ -169,9 +171,14 @@ impl SampleCache {
 
     /// Whether the coming slice is durable and has hashes that still count, and nothing else is on its way.
     pub fn is_ready(&self) -> bool {
+        self.is_whole() && self.pipeline.checks.allow_release()
+    }
+
+    /// As [`Self::is_ready`], but the slice may have yet to be read back.
+    pub fn is_whole(&self) -> bool {
         let is_complete = self.plan().is_complete() && self.store().drafts().next().is_none();
         let is_verified =
-            is_complete && self.store().is_all_durable() && self.pipeline.checks.allow_release();
+            is_complete && self.store().is_all_durable() && self.pipeline.checks.have_verified_the_slice();
         is_verified && !self.reservation.awaits_repack() && !self.policy.erasure.is_pending()
     }
 

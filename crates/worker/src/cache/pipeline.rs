@@ -122,7 +122,7 @@ impl Pipeline {
     }
 
     pub(super) fn begin_turn(&mut self, now: Time, demands: Demands, policy: &mut Policy) {
-        self.checks.follow(now, mem::replace(&mut self.demands, demands), demands);
+        self.checks.follow(now, mem::replace(&mut self.demands, demands), demands, policy);
         if !demands.must_drain {
             self.backlog.pass_on_decoded();
         }

@@ -2,6 +2,7 @@ mod bookkeeping;
 mod erasure;
 mod placement;
 mod read_back;
+mod read_back_once;
 
 use reshuffle_plan::{
     Arrival, Budget, DiskLimit, Holding, JobId, JobSpec, Label, Membership, Pace, Portion, RecordId,

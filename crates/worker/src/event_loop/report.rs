@@ -70,6 +70,11 @@ impl Worker {
         self.trainers.asking(state).or_else(|| self.trainers.asking_again(state))
     }
 
+    /// A release needs a report that both asks and is ready. So any other may be ready before the slice is read back.
+    pub(super) fn may_put_off_checks(&self) -> bool {
+        self.asking().is_none() && self.state.as_ref().is_some_and(|state| !state.job.is_filling)
+    }
+
     /// The members that all waiting trainers name, if they agree and the job has others.
     fn named_members(&self, now: Time) -> Option<&Membership> {
         let mut named = self.trainers.named_members().chain(self.validation.named_members(now));
@@ -174,7 +179,8 @@ impl Worker {
     fn progress(&self, state: &EpochState, cache: &SampleCache) -> Option<GoalProgress> {
         let goal = self.needs.sent_for().filter(|_| self.master.is_welcomed())?;
         let (held_samples, slice_samples) = cache.plan().slice_progress();
-        let is_ready = state.is_in_effect() && state.shortfall().is_none() && cache.is_ready();
+        let is_checked = || if self.may_put_off_checks() { cache.is_whole() } else { cache.is_ready() };
+        let is_ready = state.is_in_effect() && state.shortfall().is_none() && is_checked();
         // Adding these up takes a pass over the slice, so it is done once.
         let last = self.last_report.progress.filter(|last| last.goal == goal);
         let moved_bytes = || last.and_then(|last| last.ready).unwrap_or_else(|| state.moved_bytes(cache));

@@ -1,22 +1,26 @@
 //! Which held samples to read back and hash, and in what order.
 //!
-//! Before the worker is ready, every sample of the coming slice must have a hash that is still trusted, made on its
+//! Before a release, every sample of the coming slice must have a hash that is still trusted, made on its
 //! arrival or by a check. A restarted worker has hashed nothing, so it checks all that it holds, beginning with what
 //! the stream needs first.
 //!
-//! Reading back keeps step with the stream until the epoch's end is near. At full speed it would take the disk just
-//! after a release, when trainers have nothing prefetched. See `journal/reading-back.md`.
+//! The slice is read back once, as late as costs trainers no wait. While the stream leaves time for it, the reading keeps
+//! step with that, since at full speed it would hold up the stream's writes. See `journal/reading-back-once.md`.
 //!
 //! | module | knows |
 //! |---|---|
-//! | `trust` | which hashes count, and which to renew |
+//! | `trust` | which hashes count, and which to make now |
 //! | `rounds` | how old a hash is |
 //! | `epoch_end` | when trainers will ask |
+//! | `stream_end` | how soon the stream can end |
+//! | `speed` | how long a pass takes |
 //! | `queue` | which sample is next |
 
 mod epoch_end;
 mod queue;
 mod rounds;
+mod speed;
+mod stream_end;
 mod trust;
 
 use std::{
@@ -32,7 +36,7 @@ use reshuffle_store::{
     tasks::{CheckTask, Checked, Source},
 };
 
-use self::{queue::CheckQueue, rounds::EXPIRED, trust::Trust};
+use self::{queue::CheckQueue, rounds::EXPIRED, stream_end::StreamEnd, trust::{Due, Trust}};
 use crate::{
     cache::{Demands, Policy},
     tasks::Priority,
@@ -42,10 +46,8 @@ const PAUSE_AFTER_READ_ERROR: Duration = ms(500);
 const BATCH_BYTES: u64 = 8 << 20;
 const BATCH_SAMPLES: usize = 8192;
 /// For each byte that arrives. An epoch brings a slice, so even all of one is read back by the stream's middle.
-const CREDIT_PER_BYTE: u64 = 2;
+const LEAST_CREDIT_PER_BYTE: u64 = 2;
 const LEAST_CREDIT_BYTES: u64 = 1 << 20;
-/// A stream that brings nothing for so long is not waited for.
-const STREAM_IS_IDLE_AFTER: Duration = ms(1000);
 /// A disk that ends no check for so long is not reading the slice, so hashes age again.
 const DISK_HANGS_AFTER: Duration = ms(5000);
 
@@ -61,6 +63,8 @@ pub struct Checks {
     slice: CheckQueue,
     /// All else that is unverified.
     afterwards: CheckQueue,
+    /// Whether the plan began with unverified records, and some still are.
+    is_verifying: bool,
     /// The checks in the background, by their numbers.
     running: BTreeMap<u64, Running>,
     begun: u64,
@@ -72,6 +76,8 @@ pub struct Checks {
     /// How much may be read back before more arrives, and until when that holds.
     credit_bytes: u64,
     follows_stream_until: Time,
+    /// It rises as the stream runs out, so a pass that begins late still ends before that.
+    credit_per_byte: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -96,6 +102,7 @@ impl Checks {
             side_information: VecDeque::new(),
             slice: CheckQueue::default(),
             afterwards: CheckQueue::default(),
+            is_verifying: false,
             running: BTreeMap::new(),
             begun: 0,
             slice_read_at: Time::ZERO,
@@ -103,12 +110,17 @@ impl Checks {
             paused_until: Time::ZERO,
             credit_bytes: 0,
             follows_stream_until: Time::ZERO,
+            credit_per_byte: LEAST_CREDIT_PER_BYTE,
         }
     }
 
     /// Ages the hashes. Old ones expire from the trainers' request until the worker has said that it is ready.
-    pub(super) fn follow(&mut self, now: Time, earlier: Demands, demands: Demands) {
-        self.trust.has_said_ready = demands.has_said_ready;
+    pub(super) fn follow(&mut self, now: Time, earlier: Demands, demands: Demands, policy: &Policy) {
+        (self.trust.has_said_ready, self.trust.may_put_off) = (demands.has_said_ready, demands.may_put_off_checks);
+        let (held, missing) = (policy.plan.slice_progress().0, policy.plan.missing_records());
+        self.trust.stream_end.follow(now, missing);
+        self.credit_per_byte = u64::from(held.div_ceil(missing.max(1))).max(LEAST_CREDIT_PER_BYTE);
+        self.is_verifying &= policy.store.has_unverified();
         self.keep_time(now);
         if earlier.asked_for != demands.asked_for {
             if demands.asked_for.is_some() { self.trust.note_request(now) } else { self.trust.end_request() }
@@ -128,9 +140,11 @@ impl Checks {
 
     /// Lists what the new plan needs checked.
     pub fn schedule(&mut self, now: Time, Policy { store, plan, .. }: &Policy) {
-        (self.credit_bytes, self.follows_stream_until) = (0, now + STREAM_IS_IDLE_AFTER);
+        (self.credit_bytes, self.follows_stream_until) = (0, now + stream_end::IDLE_AFTER);
+        self.trust.stream_end = StreamEnd::new(now, plan.missing_records());
+        self.is_verifying = store.has_unverified();
         self.slice = CheckQueue::of(plan.held_of_slice());
-        (self.side_information, self.afterwards) = if store.has_unverified() {
+        (self.side_information, self.afterwards) = if self.is_verifying {
             (plan.side_information().map(|(_, sample)| sample).collect(), CheckQueue::of(plan.held()))
         } else {
             Default::default()
@@ -150,8 +164,8 @@ impl Checks {
     }
 
     pub(super) fn note_arrival(&mut self, now: Time, bytes: u64) {
-        self.credit_bytes += CREDIT_PER_BYTE * bytes;
-        self.follows_stream_until = now + STREAM_IS_IDLE_AFTER;
+        self.credit_bytes = self.credit_bytes.saturating_add(self.credit_per_byte.saturating_mul(bytes));
+        self.follows_stream_until = now + stream_end::IDLE_AFTER;
     }
 
     /// For a sample of the coming slice. One that has no hash yet must be [checked on arrival](Self::check_arrival).
@@ -178,13 +192,20 @@ impl Checks {
     pub fn allow_release(&self) -> bool {
         let counts = |round| round >= self.trust.trusted_from();
         let may_go_on = |check: &Running| match *check {
-            Running::SideInformation => false,
             Running::Slice { oldest_hash, .. } => counts(oldest_hash),
-            Running::Afterwards => true,
+            Running::SideInformation | Running::Afterwards => true,
         };
+        self.slice.oldest().is_none_or(counts) && self.running.values().all(may_go_on) && self.leave_no_doubt()
+    }
+
+    /// Whether all of the slice has passed its hash in this process, however long ago, and none is suspected.
+    pub fn have_verified_the_slice(&self) -> bool {
+        if self.is_verifying { self.allow_release() } else { self.leave_no_doubt() }
+    }
+
+    fn leave_no_doubt(&self) -> bool {
         self.side_information.is_empty()
-            && self.slice.oldest().is_none_or(counts)
-            && self.running.values().all(may_go_on)
+            && !self.running.values().any(|check| matches!(check, Running::SideInformation))
             && self.urgent.is_empty()
             && self.urgent_running.is_empty()
     }
@@ -245,7 +266,14 @@ impl Checks {
 
     fn next_of_slice(&mut self, now: Time, policy: &Policy) -> Option<(CheckTask, Running)> {
         let (Policy { store, plan, .. }, trust) = (policy, &self.trust);
-        let renew_before = trust.renew_before(now, plan);
+        let renew_before = match trust.due(now, plan) {
+            Due::Nothing if !self.is_verifying => {
+                self.credit_bytes = 0;
+                return None;
+            }
+            Due::Nothing | Due::Untrusted => None,
+            Due::Before(round) => Some(round),
+        };
         let due_before = renew_before.unwrap_or(trust.trusted_from());
         self.slice.oldest().filter(|&round| round < due_before)?;
         self.slice.expire_before(renew_before.map_or(due_before, |_| trust.unexpired_from()));
@@ -315,7 +343,7 @@ impl Checks {
             None => self.urgent_running.clear(),
             Some(Running::Slice { bytes, .. }) => {
                 self.slice_read_at = now;
-                self.trust.note_read(bytes, &policy.plan);
+                self.trust.speed.note_bytes(bytes, policy.plan.slice_bytes());
             }
             Some(_) => {}
         }

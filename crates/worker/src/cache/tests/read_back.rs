@@ -28,7 +28,7 @@ impl Epoch {
     }
 
     fn release(&mut self) {
-        self.rig.demands.asked_for = None;
+        self.rig.demands = Demands { may_put_off_checks: true, ..Demands::default() };
         self.rig.follow(slice_of(SAMPLES), u64::MAX, &Vec::from_iter(SAMPLES..2 * SAMPLES));
     }
 
@@ -61,7 +61,7 @@ impl Epoch {
     /// Returns how long trainers wait, and holds the worker to its promise.
     fn ask(&mut self) -> Duration {
         let asked_at = self.rig.now;
-        self.rig.demands.asked_for = Some((1, None));
+        self.rig.demands = Demands { asked_for: Some((1, None)), ..Demands::default() };
         self.rig.run_only(|task| !is_check(task));
         while !self.rig.cache.is_ready() {
             self.pass(TICK);

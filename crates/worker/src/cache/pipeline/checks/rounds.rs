@@ -12,7 +12,7 @@ use reshuffle_store::Round;
 pub const ROUND_LASTS: Duration = ms(1000);
 const MOST_ROUNDS: usize = 4096;
 /// A longer gap between two turns of the loop was a pause of the process, in which nothing was read.
-const LONGEST_TURN: Duration = ms(500);
+pub const LONGEST_TURN: Duration = ms(500);
 
 /// Stands for every hash that no longer counts, and for none at all. It is before all real rounds.
 pub const EXPIRED: Round = Round::MIN;

@@ -1,24 +1,32 @@
 //! Which hashes still vouch for a sample of the coming slice, and which to renew before they cease to.
 //!
 //! A release ends the trust in all hashes so far. From the trainers' request until the worker has said that it is
-//! ready, earlier hashes also expire by [age](super::rounds). So that trainers need not wait for that, hashes are kept
-//! young from shortly before the request is [expected](super::epoch_end).
+//! ready, earlier hashes also expire by [age](super::rounds). So a pass that is made too soon has to be made again. It is
+//! put off until it will end just before the slice is needed: when trainers [ask](super::epoch_end), or the stream
+//! [ends](super::stream_end) if that is later. If they are late, hashes are kept young, so that they need not wait.
 
 use std::time::Duration;
 
-use reshuffle_node::{Time, machine::ms};
+use reshuffle_node::Time;
 use reshuffle_plan::DiskPlan;
 use reshuffle_store::Round;
 
 use super::{
-    epoch_end::EpochEnd,
-    rounds::{ROUND_LASTS, Rounds},
+    epoch_end::{EpochEnd, Request},
+    rounds::{LONGEST_TURN, ROUND_LASTS, Rounds},
+    speed::Speed,
+    stream_end::StreamEnd,
 };
 
-/// A disk is taken to be slow until it has shown otherwise, so that its first pass begins in good time.
-const ASSUMED_SPEED: Speed = Speed { bytes: 2 << 20, time: ms(20) };
-/// A pass begins so many times its expected length before the request.
-const LEAD_IN_PASSES: f64 = 1.5;
+/// Which samples of the coming slice to read back now.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Due {
+    Nothing,
+    /// Those whose hashes do not count.
+    Untrusted,
+    /// All with a hash from before this round, though some still count.
+    Before(Round),
+}
 
 pub struct Trust {
     lasts: Duration,
@@ -27,14 +35,11 @@ pub struct Trust {
     /// The round that began as trainers asked for the coming slice.
     asked_in: Option<Round>,
     pub has_said_ready: bool,
+    /// See [`Demands::may_put_off_checks`](crate::cache::Demands::may_put_off_checks).
+    pub may_put_off: bool,
     pub epoch_end: EpochEnd,
-    /// The speed of about the last slice's worth of reading.
-    speed: Speed,
-}
-
-struct Speed {
-    bytes: u64,
-    time: Duration,
+    pub stream_end: StreamEnd,
+    pub speed: Speed,
 }
 
 impl Trust {
@@ -46,8 +51,10 @@ impl Trust {
             rounds,
             asked_in: None,
             has_said_ready: false,
+            may_put_off: false,
             epoch_end: EpochEnd::default(),
-            speed: ASSUMED_SPEED,
+            stream_end: StreamEnd::default(),
+            speed: Speed::new(),
         }
     }
 
@@ -61,7 +68,7 @@ impl Trust {
     }
 
     pub fn keep_time(&mut self, now: Time, was_reading: bool) {
-        self.speed.time += self.rounds.advance(now, was_reading);
+        self.speed.note_time(self.rounds.advance(now, was_reading));
         self.epoch_end.keep_time(now);
         if self.asked_in.is_some() && !self.has_said_ready {
             self.trusted_from = self.unexpired_from();
@@ -72,6 +79,7 @@ impl Trust {
         self.trusted_from = self.rounds.begin(now);
         self.rounds.forget_all_but_the_current();
         self.epoch_end.note_release(now);
+        self.speed.note_release();
     }
 
     pub fn note_request(&mut self, now: Time) {
@@ -84,29 +92,33 @@ impl Trust {
         self.asked_in = None;
     }
 
-    pub fn note_read(&mut self, bytes: u64, plan: &DiskPlan) {
-        self.speed.bytes += bytes;
-        if self.speed.bytes > plan.slice_bytes().max(ASSUMED_SPEED.bytes) {
-            self.speed = Speed { bytes: self.speed.bytes / 2, time: self.speed.time / 2 };
-        }
-    }
-
     /// The first round whose hashes would count if trainers were waiting now.
     pub fn unexpired_from(&self) -> Round {
         self.first_round_within(self.lasts)
     }
 
-    /// The round before which hashes should be renewed now, if any should be that still count.
-    pub fn renew_before(&self, now: Time, plan: &DiskPlan) -> Option<Round> {
-        let renewal_age = self.lasts / 4 * 3;
-        let is_wanted_soon = if self.asked_in.is_some() {
-            !self.has_said_ready
-        } else {
-            let passes = LEAD_IN_PASSES * plan.slice_bytes() as f64 / self.speed.bytes as f64;
-            let lead = Duration::try_from_secs_f64(self.speed.time.as_secs_f64() * passes).ok()?;
-            self.epoch_end.is_near(now, lead.saturating_add(self.lasts / 2), plan.unread_samples())
-        };
-        (is_wanted_soon && renewal_age > ROUND_LASTS).then(|| self.first_round_within(renewal_age))
+    pub fn due(&self, now: Time, plan: &DiskPlan) -> Due {
+        if self.asked_in.is_some() || !self.may_put_off {
+            let is_awaited = self.asked_in.is_some() && !self.has_said_ready;
+            return if is_awaited { self.renewal() } else { Due::Untrusted };
+        }
+        // A pass serves until its hashes expire. Trainers may be early or late, but the stream is seldom early.
+        let pass = self.speed.time_to_allow(plan.slice_bytes());
+        let meanwhile = if self.speed.is_known(plan.slice_bytes()) { Due::Nothing } else { Due::Untrusted };
+        if !self.stream_end.may_be_within(now, pass.saturating_add(self.lasts / 8)) {
+            return meanwhile;
+        }
+        match self.epoch_end.forecast(now, pass.saturating_add(self.lasts / 2), plan.unread_samples()) {
+            Request::Far => meanwhile,
+            Request::Near => self.renewal(),
+            Request::Unknown => Due::Untrusted,
+        }
+    }
+
+    /// Hashes are renewed a turn of the loop before they would expire.
+    fn renewal(&self) -> Due {
+        let age = self.lasts.saturating_sub(LONGEST_TURN);
+        if age > ROUND_LASTS { Due::Before(self.first_round_within(age)) } else { Due::Untrusted }
     }
 
     fn first_round_within(&self, age: Duration) -> Round {
