@@ -200,6 +200,9 @@ BUGS = TAKEDOWN_BUGS | {
         (CHECKS, "self.trust.note_release(now);", ""),
         (CHECKS, "self.trust.note_request(now)", ""),
     ],
+    "put the read-back off though trainers ask": [
+        ("worker/src/event_loop/report.rs", "self.asking().is_none() && self.state", "self.state"),
+    ],
     "ignore the term": [
         NODES_IGNORE_THE_TERM,
         MASTERS_IGNORE_THE_TERM,
@@ -523,6 +526,7 @@ FOR_THE_SIMULATION_ONLY = {
     "take a write that a sync overtook for durable",
     "report side information before it is verified",
     "release without reading back",
+    "put the read-back off though trainers ask",
     "take the last epoch's discards for this one's",
     "discard the sample after the one that was read",
     "forget the key of a sample that was discarded",

@@ -470,7 +470,8 @@ impl WorkerWatch {
         if !self.process.acknowledged {
             return Ok(());
         }
-        let check = if self.process.has_read_back { DiskWatch::check_read_back } else { DiskWatch::check_durable };
+        let check =
+            if self.process.has_read_back { DiskWatch::check_read_back } else { DiskWatch::check_durable };
         check(&self.disk, self.process.vouched_for(), "acknowledged before the power went")
     }
 

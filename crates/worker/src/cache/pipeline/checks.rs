@@ -36,7 +36,12 @@ use reshuffle_store::{
     tasks::{CheckTask, Checked, Source},
 };
 
-use self::{queue::CheckQueue, rounds::EXPIRED, stream_end::StreamEnd, trust::{Due, Trust}};
+use self::{
+    queue::CheckQueue,
+    rounds::EXPIRED,
+    stream_end::StreamEnd,
+    trust::{Due, Trust},
+};
 use crate::{
     cache::{Demands, Policy},
     tasks::Priority,
@@ -116,7 +121,8 @@ impl Checks {
 
     /// Ages the hashes. Old ones expire from the trainers' request until the worker has said that it is ready.
     pub(super) fn follow(&mut self, now: Time, earlier: Demands, demands: Demands, policy: &Policy) {
-        (self.trust.has_said_ready, self.trust.may_put_off) = (demands.has_said_ready, demands.may_put_off_checks);
+        (self.trust.has_said_ready, self.trust.may_put_off) =
+            (demands.has_said_ready, demands.may_put_off_checks);
         let (held, missing) = (policy.plan.slice_progress().0, policy.plan.missing_records());
         self.trust.stream_end.follow(now, missing);
         self.credit_per_byte = u64::from(held.div_ceil(missing.max(1))).max(LEAST_CREDIT_PER_BYTE);
@@ -195,7 +201,9 @@ impl Checks {
             Running::Slice { oldest_hash, .. } => counts(oldest_hash),
             Running::SideInformation | Running::Afterwards => true,
         };
-        self.slice.oldest().is_none_or(counts) && self.running.values().all(may_go_on) && self.leave_no_doubt()
+        self.slice.oldest().is_none_or(counts)
+            && self.running.values().all(may_go_on)
+            && self.leave_no_doubt()
     }
 
     /// Whether all of the slice has passed its hash in this process, however long ago, and none is suspected.

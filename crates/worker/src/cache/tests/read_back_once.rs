@@ -57,7 +57,9 @@ impl Job {
         self.epoch += 1;
         let (rig, epoch) = (&mut self.rig, self.epoch);
         let copies = (epoch + 1) * SAMPLES..(epoch + 2) * SAMPLES;
-        let due = (0..SAMPLES).map(|id| (id, 0)).chain((SAMPLES..2 * SAMPLES).chain(copies.clone()).map(|id| (id, 1)));
+        let due = (0..SAMPLES)
+            .map(|id| (id, 0))
+            .chain((SAMPLES..2 * SAMPLES).chain(copies.clone()).map(|id| (id, 1)));
         let arrivals = copies.clone().map(|id| Arrival::plain(0, SampleId(id))).collect();
         rig.demands = Demands { may_put_off_checks: true, ..Demands::default() };
         rig.follow(Share { arrivals, ..layout(due) }, u64::MAX, &Vec::from_iter(SAMPLES..2 * SAMPLES));
@@ -106,48 +108,108 @@ impl Job {
         let is_young = (rig.now - oldest).as_secs_f64() <= TRUST.as_secs_f64() + times.pass;
         assert!(is_young || (oldest - began_at).as_secs_f64() >= asks_after, "a hash is too old");
         let wait = rig.now - needed_at.unwrap();
+        // The checks that are under way end before the release. A real slice has too many for those to count.
+        rig.demands.has_said_ready = true;
+        while !rig.tasks.is_empty() {
+            let Task::Check(_, check) = &rig.tasks[0] else { panic!("not a check") };
+            let ends_at =
+                rig.now + Duration::from_secs_f64(times.pass * check.samples().count() as f64 / all);
+            while rig.now < ends_at {
+                rig.now += TICK;
+                rig.run_only(|task| !is_check(task));
+            }
+            let Done::Cache(done) = rig.tasks.remove(0).run(&rig.disk) else { panic!("not a check") };
+            rig.cache.finish(rig.now, done);
+        }
         Cost { passes: read as f64 / all, wait }
     }
 }
 
-/// Trainers never wait, and after three epochs the slice is read back at most so many times.
-fn assert_costs(times: Times, first_passes: f64, passes: f64) {
+/// Trainers wait in none of these epochs, and the last reads the slice back once.
+fn assert_read_once(epochs: &[Times]) {
     let mut job = Job::running();
-    let costs = [(); 4].map(|()| job.epoch(times));
-    assert!(costs.iter().all(|it| it.wait.is_zero() && it.passes <= first_passes), "{costs:?}");
-    assert!(costs[3].passes <= passes, "{costs:?}");
+    let costs = Vec::from_iter(epochs.iter().map(|&times| job.epoch(times)));
+    assert!(costs.iter().all(|it| it.wait.is_zero()), "{costs:?}");
+    assert_eq!(costs.last().unwrap().passes, 1.0, "{costs:?}");
+}
+
+fn training(training: f64) -> Times {
+    Times { training, ..JOB_TIMES }
 }
 
 #[test]
-fn table() {
-    let j = JOB_TIMES;
-    let t = |training| Times { training, ..j };
-    let rows = [
-        ("ask at once", vec![t(0.1)]),
-        ("5", vec![j]),
-        ("10", vec![t(10.0)]),
-        ("15", vec![t(15.0)]),
-        ("19", vec![t(19.0)]),
-        ("25", vec![t(25.0)]),
-        ("100", vec![t(100.0)]),
-        ("5, stall 4", vec![Times { stall: 4.0, ..j }]),
-        ("15, stall 4", vec![Times { stall: 4.0, ..t(15.0) }]),
-        ("5, pass 10", vec![Times { pass: 10.0, ..j }]),
-        ("15, pass 10", vec![Times { pass: 10.0, ..t(15.0) }]),
-        ("15, pass 25", vec![Times { pass: 25.0, ..t(15.0) }]),
-        ("reference", vec![Times { pass: 38.0, stream: 230.0, ..t(600.0) }]),
-        ("reference, early", vec![Times { pass: 38.0, stream: 230.0, ..t(100.0) }]),
-        ("validate 40", vec![Times { lag: 40.0, ..t(200.0) }]),
-        ("validate 20 or 0", vec![Times { lag: 20.0, ..t(100.0) }, t(100.0)]),
-        ("quarter", vec![Times { share: 0.25, ..t(400.0) }]),
-        ("uneven", vec![t(100.0), t(5.0), t(40.0), t(15.0), t(100.0), t(22.0)]),
-        ("uneven disk", [10.0, 14.0, 8.0, 12.0, 15.0, 9.0].map(|pass| Times { pass, ..t(100.0) }).into()),
-        ("short", vec![Times { pass: 0.5, stream: 1.0, ..t(2.0) }]),
-    ];
-    for (name, times) in rows {
-        let mut job = Job::running();
-        let costs = times.iter().cycle().take(6).map(|&it| job.epoch(it));
-        let cells = Vec::from_iter(costs.map(|it| format!("{:.2}/{:.1}", it.passes, it.wait.as_secs_f64())));
-        println!("{name:18} {}", cells.join("  "));
+fn the_slice_is_read_back_once_if_trainers_ask_before_the_stream_ends() {
+    for seconds in [5.0, 15.0] {
+        assert_read_once(&[training(seconds); 2]);
     }
+}
+
+#[test]
+fn the_slice_is_read_back_once_if_trainers_are_slower_than_the_stream() {
+    assert_read_once(&[training(100.0), training(22.0), training(60.0)]);
+}
+
+#[test]
+fn the_slice_is_read_back_once_on_a_disk_that_needs_most_of_the_epoch_for_it() {
+    assert_read_once(&[Times { pass: 15.0, ..training(15.0) }; 2]);
+}
+
+#[test]
+fn trainers_do_not_wait_for_a_disk_that_is_as_slow_again_as_it_has_been() {
+    assert_read_once(&[14.0, 8.0, 8.0, 14.0].map(|pass| Times { pass, ..training(60.0) }));
+}
+
+#[test]
+fn a_stream_that_stalls_costs_no_wait_and_at_most_one_more_pass() {
+    let cost = Job::running().epoch(Times { stall: 60.0, ..training(15.0) });
+    assert!(cost.wait.is_zero() && cost.passes <= 2.1, "{cost:?}");
+}
+
+#[test]
+fn trainers_that_always_validate_are_expected_after_that() {
+    let validating = Times { lag: 12.0, ..training(40.0) };
+    let mut job = Job::running();
+    let costs = [(); 3].map(|()| job.epoch(validating));
+    assert!(costs.iter().all(|it| it.wait.is_zero()), "{costs:?}");
+    assert!(costs[2].passes + 1.0 <= costs[0].passes, "{costs:?}");
+}
+
+#[test]
+fn trainers_that_validate_only_now_and_then_never_wait() {
+    let validating = Times { lag: 20.0, ..training(40.0) };
+    assert_read_once(&[validating, training(40.0), validating, training(40.0)]);
+}
+
+#[test]
+fn trainers_that_always_stop_early_wait_only_after_their_first_epoch() {
+    let mut job = Job::running();
+    let [first, second] = [(); 2].map(|()| job.epoch(Times { share: 0.25, ..training(200.0) }));
+    assert!(!first.wait.is_zero() && second.wait.is_zero() && second.passes == 1.0, "{first:?}, {second:?}");
+}
+
+#[test]
+fn a_slice_is_whole_before_it_is_read_back_and_damage_is_found_before_it_is_ready() {
+    let mut job = Job::running();
+    job.epoch(training(60.0));
+    let rig = &mut job.rig;
+    rig.demands = Demands { may_put_off_checks: true, ..Demands::default() };
+    rig.follow(slice_of(SAMPLES), u64::MAX, &[]);
+    rig.flip_a_byte_of(3);
+    rig.wait(10);
+    assert!(rig.cache.is_whole() && !rig.cache.is_ready());
+    rig.demands = Demands { asked_for: Some((2, None)), ..Demands::default() };
+    rig.settle();
+    assert_eq!((rig.cache.is_ready(), rig.to_fetch()), (false, vec![3]));
+}
+
+#[test]
+fn a_restarted_worker_does_not_call_its_slice_whole_before_it_has_hashed_it() {
+    let mut rig = Job::new().rig;
+    rig.demands.may_put_off_checks = true;
+    rig.flip_a_byte_of(3);
+    rig.follow(slice_of(SAMPLES), u64::MAX, &[]);
+    rig.run_only(|task| !is_check(task));
+    assert!(!rig.cache.is_whole());
+    rig.settle();
+    assert_eq!((rig.cache.is_whole(), rig.to_fetch()), (false, vec![3]));
 }
