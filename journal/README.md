@@ -73,6 +73,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A worker that never waits](a-worker-that-never-waits.md): the event loop and its pool of threads
 - [Reading back](reading-back.md): finding damage on the disk before a release
 - [Reading back before trainers ask](reading-back-before-trainers-ask.md): a clock that stands still while the slice is read
+- [Reading back once](reading-back-once.md): one pass, timed to end when the slice is needed
 - [A worker's pipeline, and long slices](a-workers-pipeline.md): writes, memory for each sample, and the aims that were missed
 - [What bounds one worker](what-bounds-one-worker.md): its links and not its store; smaller tables, and a list that is made as the slice arrives
 - [Tiny samples in long slices](tiny-samples-in-long-slices.md): work in the order of ids and of writing, samples placed by their next owner, and the aims that are still missed
