@@ -483,7 +483,7 @@ BUGS = TAKEDOWN_BUGS | {
         ("sender/src/planner.rs", "sample.0 < self.spec.sizes", "sample.0 + 1 < self.spec.sizes"),
     ],
     "in file order, read from the store what another sender has on its disk": [
-        ("master/src/director/segments/by_files.rs", "(copied | offer.copies, ", "(copied, "),
+        ("master/src/director/segments/by_files.rs", "(copied | offer.at_hand(), ", "(copied, "),
     ],
     "refill from no last owner": [
         ("worker/src/tasks/holders.rs", "origin.epoch.checked_sub(1)];", "None];"),

@@ -24,7 +24,6 @@ from cluster import (
 )
 from counted_bucket import ROW_BYTES, TOKENS, counted_bucket, random_rows, tar_of
 from launches import finish, train
-from open_bugs import bug_shows
 
 SENDERS, WORKERS = ("s0", "s1", "s2"), ("w0", "w1", "w2")
 # What one sender has read ahead, and loses with its work: up to four ranges of 8 MiB.
@@ -289,9 +288,7 @@ def test_a_sender_that_slows_to_a_crawl_is_not_waited_for(job_on, large):
 def test_a_new_master_goes_on_with_the_pass(job_on, large):
     job = job_on(large[0]).start(*SLOWLY, selection=TOKENS)
     assert_delivered(job.first_epoch_with(job.start_master), large[1])
-    job.assert_one_pass(READ_AHEAD_BYTES)
-    with bug_shows():
-        job.assert_one_pass()
+    job.assert_one_pass()
 
 
 def test_a_store_that_throttles_is_still_read_once(job_on, large):

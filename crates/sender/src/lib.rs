@@ -480,7 +480,7 @@ impl Sender {
             waits_for_a_plan: self.stream.waits_for_a_plan(),
             store: (self.store_traffic)(),
             memory_bytes: Some(self.memory.bytes),
-            file_order: self.surveyor.line_up().map(|line_up| line_up.offer.clone().into()),
+            file_order: self.surveyor.line_up().map(|line_up| line_up.current_offer().into()),
             mtu: self.transport.mtu(),
             erasure: (self.spec.as_ref().filter(|spec| erasure::is_due_by(spec, self.goal_serial)))
                 .map(|spec| (self.eraser)(spec, self.goal_serial)),
@@ -489,6 +489,9 @@ impl Sender {
         (self.last_report.stream_bytes, self.last_report.store) = (report.stream_bytes, report.store);
         self.last_report.unreported_segments = report.unreported_segments;
         self.last_report.waits_for_a_plan = report.waits_for_a_plan;
+        if let (Some(last), Some(offer)) = (&mut self.last_report.file_order, &report.file_order) {
+            last.in_memory = offer.in_memory;
+        }
         if report != self.last_report || self.master.heartbeat_is_due(now) {
             self.master.report(now, &ToMaster::Sender(report.clone()), out);
             self.last_report = report;

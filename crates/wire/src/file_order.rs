@@ -1,7 +1,7 @@
 //! What a sender tells the master of a stream in file order.
 //!
 //! Senders put the corpus's shards in a row, the *line-up*, and cut that into segments. The master knows no file. It only
-//! sees whether all senders have the same line-up, and which segments each has on its disk.
+//! sees whether all senders have the same line-up, and which segments each has on its disk or in memory.
 
 use std::ops::{BitAnd, BitOr, Not, Range};
 
@@ -26,8 +26,18 @@ pub struct FileOrderOffer {
     pub own: Range<u32>,
     /// The segments of which this sender has something on its disk.
     pub copies: SegmentSet,
+    /// The segments of which this sender has read a range lately, and still has that in memory.
+    #[serde(default, skip_serializing_if = "SegmentSet::is_empty")]
+    pub in_memory: SegmentSet,
     /// A shard that is dealt to this sender, or to none, is not on its disk.
     pub lacks_copies: bool,
+}
+
+impl FileOrderOffer {
+    /// The segments of which this sender has something that any other would read from the store.
+    pub fn at_hand(&self) -> SegmentSet {
+        self.copies | self.in_memory
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

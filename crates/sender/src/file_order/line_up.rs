@@ -14,8 +14,9 @@ use super::recent_reads::RecentReads;
 
 pub struct LineUp {
     pub corpus: Arc<dyn ShardedCorpus>,
+    /// As of the survey. See [`Self::current_offer`].
     pub offer: FileOrderOffer,
-    pub recent_reads: RecentReads,
+    pub recent_reads: Arc<RecentReads>,
     /// Each shard's first position, by its index in the corpus.
     starts: Vec<u64>,
     /// The positions of each shard, in order.
@@ -63,10 +64,16 @@ impl LineUp {
             holders,
             own,
             copies: copied.flat_map(|(shard, &start)| segments(start..start + length(shard))).collect(),
+            in_memory: Default::default(),
             lacks_copies: shards.iter().filter(is_own).any(|shard| !shard.has_copy && shard.bytes > 0),
         };
         let row = order.iter().map(|&index| starts[index]..starts[index] + length(&shards[index])).collect();
-        Some(Self { corpus, offer, recent_reads: RecentReads::default(), starts, row, segment_bytes })
+        Some(Self { corpus, offer, recent_reads: Arc::default(), starts, row, segment_bytes })
+    }
+
+    pub fn current_offer(&self) -> FileOrderOffer {
+        let segments = self.recent_reads.pieces().into_iter().map(|piece| self.segment_at(piece));
+        FileOrderOffer { in_memory: segments.collect(), ..self.offer.clone() }
     }
 
     pub fn position(&self, shard: usize, offset: u64) -> u64 {

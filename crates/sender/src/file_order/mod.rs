@@ -100,7 +100,12 @@ impl Surveyor {
         }
     }
 
-    pub fn finish(&mut self, now: Time, task: SurveyTask) {
+    pub fn finish(&mut self, now: Time, mut task: SurveyTask) {
+        if let (Some(new), Some(old)) = (&mut task.line_up, &self.line_up)
+            && new.offer.line_up == old.offer.line_up
+        {
+            new.recent_reads = old.recent_reads.clone();
+        }
         (self.line_up, self.is_running) = (task.line_up.map(Arc::new), false);
         if self.awaits_copies && self.line_up.as_ref().is_some_and(|it| it.offer.lacks_copies) {
             let pause = LOOK_AGAIN_AFTER.max(PAUSES_A_SURVEY * now.saturating_sub(self.began_at));

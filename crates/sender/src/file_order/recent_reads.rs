@@ -1,7 +1,7 @@
 //! The last pieces that were read from the store, or are being read.
 //!
-//! A new master or a new goal makes a sender drop all that it has read ahead. It is then given the same segments again,
-//! and finds their samples here.
+//! A new master or a new goal makes a sender drop all that it has read ahead. Its offer names these pieces' segments,
+//! so it is given those again, and finds their samples here.
 
 use std::{
     collections::VecDeque,
@@ -67,6 +67,10 @@ impl RecentReads {
         drop(pieces);
         let read = new.clone();
         corpus.read_in_ranges(&new.samples, Box::new(move |reads| read.finish(reads)));
+    }
+
+    pub fn pieces(&self) -> Vec<u64> {
+        self.0.lock().expect("no holder panics").iter().map(|it| it.piece).collect()
     }
 
     /// Has the piece read anew, since a read has failed, or its file has changed and may be put back.

@@ -1,7 +1,7 @@
 //! Handing out the segments of a stream in file order.
 //!
-//! A sender gets those that it has on its disk first, and then those of the shards that are dealt to it. With none of them
-//! left it takes others', from the end. But what another sender has on its disk would have to be read from the store again,
+//! A sender gets those that it has on its disk or in memory first, and then those of the shards that are dealt to it. With none of them
+//! left it takes others', from the end. But what another sender has at hand would have to be read from the store again,
 //! so it is left to that sender unless that is gone or slow.
 
 use std::{
@@ -36,6 +36,8 @@ pub struct ByFiles {
     slow: BTreeSet<LinkId>,
     /// Runs while fewer senders can send than share the corpus.
     short_of_holders: Stopwatch,
+    /// Whether senders had read ahead before this stream began, and some have yet to say what. Absent until one offers.
+    lacks_offers_of_memory: Option<bool>,
     /// Runs while a sender has nothing to do.
     one_is_idle: Stopwatch,
     /// Runs from the beginning of an early start.
@@ -90,10 +92,16 @@ impl SegmentScheduler {
         let is_short = offers.values().any(|it| it.holders as usize > offers.len());
         self.by_files.short_of_holders.run_while(now, is_short);
         let awaits_a_holder = is_short && !self.by_files.short_of_holders.has_run_for(now, WAIT_FOR_A_HOLDER);
+        // A sender that has yet to find a new master may have any segment in memory, even another's own.
+        let is_resumed =
+            || offers.values().map(|it| !it.in_memory.is_empty()).reduce(|one, other| one || other);
+        let lacks_offers = self.by_files.lacks_offers_of_memory.or_else(is_resumed);
+        self.by_files.lacks_offers_of_memory =
+            lacks_offers.map(|it| it && (awaits_a_holder || offers.is_empty()));
         offers.retain(|sender, _| all_are_slow || !self.by_files.slow.contains(sender));
         let (mut copied, mut copied_twice) = (SegmentSet::default(), SegmentSet::default());
         for offer in offers.values() {
-            (copied, copied_twice) = (copied | offer.copies, copied_twice | (copied & offer.copies));
+            (copied, copied_twice) = (copied | offer.at_hand(), copied_twice | (copied & offer.at_hand()));
         }
 
         let ready = Vec::from_iter(ready.iter().copied().filter(|sender| offers.contains_key(sender)));
@@ -102,9 +110,14 @@ impl SegmentScheduler {
         while !fresh.is_empty()
             && let Some(&sender) = with_room.iter().min_by_key(|&&sender| self.load(sender))
         {
-            let (FileOrderOffer { own, copies, .. }, load) = (offers[&sender], self.load(sender));
+            let (own, copies, load) = (&offers[&sender].own, &offers[&sender].at_hand(), self.load(sender));
             let own = SegmentSet::from_iter(own.start..own.end.min(SEGMENTS));
-            let open = fresh & (*copies | (!copied & if awaits_a_holder { own } else { fresh }));
+            let unclaimed = match self.by_files.lacks_offers_of_memory {
+                Some(true) => SegmentSet::default(),
+                _ if awaits_a_holder => own,
+                _ => fresh,
+            };
+            let open = fresh & (*copies | (!copied & unclaimed));
             let chunk = match self.first_run(fresh & *copies & !copied_twice) {
                 // No other sender will be given these, so there is no share of the rest to keep to.
                 Some(chunk) => Some(chunk).filter(|_| load < self.chunks_a_sender),
@@ -187,6 +200,7 @@ mod tests {
             line_up: LineUpId(1),
             holders: 2,
             copies: own.clone().filter(|_| has_copies).collect(),
+            in_memory: SegmentSet::default(),
             lacks_copies: !has_copies,
             own,
         };
@@ -215,6 +229,36 @@ mod tests {
     fn unequal_shares_are_evened_out_unless_the_store_would_be_read_again() {
         assert_eq!(run([0..960, 960..1024], false, [1, 1]), (64, [512, 512]));
         assert_eq!(run([0..960, 960..1024], true, [2, 1]), (240, [960, 64]));
+    }
+
+    /// The second sender has read ahead in the first one's part, and finds the new master so many tenths of a second late.
+    #[test]
+    fn a_new_master_leaves_what_a_sender_has_in_memory_to_it_unless_that_stays_away() {
+        let offer = |own, in_memory: u32| FileOrderOffer {
+            line_up: LineUpId(1),
+            holders: 2,
+            own,
+            copies: SegmentSet::default(),
+            in_memory: [in_memory].into_iter().collect(),
+            lacks_copies: true,
+        };
+        let offers = [(LinkId(0), offer(0..1000, 0)), (LinkId(1), offer(1000..1024, 10))];
+        for (late, sent_by) in [(0, 1), (20, 1), (1000, 0)] {
+            let (mut scheduler, mut handed) = (SegmentScheduler::by_files(128 * RANGE_BYTES), Vec::new());
+            for tenths in 0..200 {
+                let present = &offers[..1 + usize::from(tenths >= late)];
+                let offers = BTreeMap::from_iter(present.iter().map(|(sender, offer)| (*sender, offer)));
+                let ready = Vec::from_iter(offers.keys().copied());
+                for (sender, segments) in
+                    scheduler.hand_out_by_files(ms(100 * tenths), &offers, &ready, SEGMENTS)
+                {
+                    scheduler.sent(sender, segments.clone());
+                    handed.push((sender, segments));
+                }
+            }
+            handed.retain(|(_, segments)| segments.contains(&10));
+            assert!(scheduler.is_over() && handed.len() == 1 && handed[0].0 == LinkId(sent_by), "{handed:?}");
+        }
     }
 
     #[test]
