@@ -40,7 +40,7 @@ The answer is a `Result<Option<_>>`, and no type of its own. The only other way 
 | | before | now |
 |---|---|---|
 | a look in a bucket | 1 request | 4, in three round trips |
-| with no listing | 1 | 3, and one for each takedown |
+| with no listing | 1 | 3, or 5 on a web server, and one for each takedown |
 | with keys that are denied missing files too | 3 | about 14, and 0.3 s |
 | a write to a web server | 1 | 3 |
 
@@ -50,4 +50,4 @@ Drops and additions now need conditional writes or hard links.
 
 - Apache checks `Overwrite: F` and then renames, which leaves a moment between the two. It used to be a whole upload.
 - A WebDAV server on which MOVE is switched off gets the conditional PUT, with its window.
-- A cache that gives no `Age`, and a mount that caches listings, delay a takedown.
+- A cache that gives no `Age` and ignores queries, and a mount that caches listings, delay a takedown.

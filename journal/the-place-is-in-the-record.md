@@ -16,7 +16,7 @@ Nothing at either place can show a move. A stale copy has every file that the or
 - **The refusal comes at the first ballot, and not at the master's start.** The ledger may be from before the move, as on a restored disk, or on a head that missed a launch. A standby is refused once another master's ballot has shown it the record.
 - **Another name for the same file needs no flag,** and becomes the `home`. Otherwise a link that was once given could never be deleted. Its takedowns are still compared, since some lie beside the link.
 - **With no record, the flag names the former place.** At first only the record did, so new machines ignored the flag, though a move to another cluster is just that. They cannot know that the job has moved before, so they ask each time. A mark at the new place would spare them that, but it may be read-only.
-- **The job's change files count, too,** since other machines may have confirmed a drop there. They are compared by what they drop and add, with the record and the new place together. To take them in, and not refuse, would pass a twin's additions to a job that moves to part from it. The note of the highest epoch is not compared, or any copy that was made while the job ran would be refused.
+- **The job's change files count, too,** since other machines may have confirmed a drop there. They are compared by what they drop and add, with the record and the new place together. To take them in, and not refuse, would pass a twin's additions to a job that moves to part from it. The note of the highest epoch is [carried over](bugs/changes/a-move-left-more-behind.md), since to compare it would refuse any copy that was made while the job ran.
 - **A forgotten `--manifest` is named before any other advice.** That only replaces another refusal. One machine's record may be from before the job left its manifest, so it must not refuse a launch by itself.
 - **A former place that fails is tried for 30 s.** To go on at once would let one denied request move a job to a copy that lacks a takedown. To refuse would need a second flag for every bucket that is gone. One whose manifest still answers is not gone, so that move is refused.
 - **The flag alone leaves the job with no manifest.** We first made it require `--manifest`. But a job that was given one once, to recover, could then never be rid of it. A flag that was left in a line cannot do that by accident, since it names the place before the present one. No error advises it.

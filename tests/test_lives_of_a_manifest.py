@@ -6,7 +6,6 @@ from random import Random
 import pytest
 
 from manifest_lives import NEVER_STRUCK, Fault, Line, Plan, Request, begun, draw, live, short_life
-from open_bugs import bug_shows
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -78,8 +77,7 @@ def test_a_view_that_was_made_through_a_link_is_at_its_target(user):
     place = user.places.all[0]
     user.places.relink(place)
     user.index(str(user.places.link), "view", first_row(user))
-    with bug_shows():
-        assert "view" in place.views
+    assert "view" in place.views
 
 
 def test_no_advice_for_a_view_leads_to_a_new_manifest_where_one_has_gone(user):

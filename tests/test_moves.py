@@ -5,6 +5,7 @@
 import json
 import shutil
 import sys
+import threading
 from contextlib import closing
 
 import pytest
@@ -141,6 +142,36 @@ def test_a_job_moves_only_with_the_drops_that_other_machines_have_made(
     assert keys_in(2, *line) == set(list(samples)[1:])
 
 
+def test_a_move_takes_the_highest_epoch_along(up, tmp_path, folder, store, path):
+    line = ["--job", "ours", "--readers", 2]
+    old = up(1, *line, "--manifest", path, corpus=folder)
+    old.epoch(0)
+    new = shutil.copytree(store.root, tmp_path / "new") / "job"
+    old.epoch(4)
+    job = up(1, *line, "--manifest", new, "--moved-from", path, corpus=folder)
+    job.epoch(0)
+    assert json.loads(job.command("corpus", "add", "news=synthetic:samples=4,size=9")) == {"from_epoch": 5}
+
+
+@pytest.mark.parametrize("slip", ["a grown corpus", "no readers", "a name"])
+def test_a_move_does_not_get_round_the_refusal_of_another_line(
+    up, tmp_path, folder, store, samples, path, listing, slip
+):
+    new = shutil.copytree(store.root, tmp_path / "new") / "job"
+    old = up(1, *["--job", "ours"] * (slip != "a name"), "--readers", 2, "--manifest", path, corpus=folder)
+    old.epoch(0)
+    old.command("corpus", "drop", "--keys", listing(list(samples)[:1]))
+    corpus = shutil.copytree(folder, tmp_path / "grown") if slip == "a grown corpus" else folder
+    if corpus != folder:
+        (corpus / "new.bin").write_bytes(b"new")
+        command("index", corpus, "--manifest", new).check_returncode()
+    line = ["run", "--corpus", corpus, "--job", "ours", *["--readers", 2] * (slip != "no readers")]
+    line += ["--manifest", new]
+    done = command(*line, "--moved-from", path, "--dir", tmp_path / "a", "--", "true")
+    assert (done.returncode != 0, "would not continue it" in done.stderr) == (True, True), done.stderr
+    command(*line, "--dir", tmp_path / "a", "--", "true").check_returncode()
+
+
 def test_a_forgotten_manifest_is_named_before_any_other_advice(keys_in, refusal_of, folder, samples, path):
     keys_in(0, "--manifest", path)
     other_settings = refusal_of("--seed", 99)
@@ -165,6 +196,21 @@ def test_a_former_place_that_serves_its_manifest_is_not_gone(
     take_down(url, list(samples)[:2])
     store.interfere = lambda request: request.path.endswith(".takedown-1") and (403, b"")
     said = refusal_of("--manifest", shutil.copy(path, path.with_name("copy")), "--moved-from", url)
+    assert f"{url}, whose takedowns or changes cannot be read" in said
+
+
+@pytest.mark.slow
+def test_a_former_place_whose_side_files_hang_is_not_gone(
+    keys_in, refusal_of, store, samples, path, url, take_down
+):
+    keys_in(0, "--manifest", url)
+    take_down(url, list(samples)[:2])
+    is_over = threading.Event()
+    store.interfere = lambda request: ".takedown-" in request.path and is_over.wait() and None
+    try:
+        said = refusal_of("--manifest", shutil.copy(path, path.with_name("copy")), "--moved-from", url)
+    finally:
+        is_over.set()
     assert f"{url}, whose takedowns or changes cannot be read" in said
 
 

@@ -4,7 +4,6 @@
 
 import json
 import shutil
-import time
 from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
@@ -142,19 +141,16 @@ def test_a_trial_under_another_scheme_misses_no_drop_of_its_namesake(
         assert GONE not in keys_in(job, 1)
 
 
-@pytest.mark.slow
-def test_a_running_trial_under_another_scheme_serves_no_sample_that_its_namesake_drops(
-    tmp_path: Path, pinned: list[object]
+@pytest.mark.parametrize("transport", ["relay", "peers"])
+def test_a_running_trial_serves_no_sample_that_its_namesake_drops(
+    tmp_path: Path, pinned: list[object], transport: str
 ) -> None:
     line = [*pinned, "--job", "j"]
-    with up_in(tmp_path, "trial", *line) as trial:
-        keys_in(trial, 0)
+    with up_in(tmp_path, "trial", *line, "--transport", transport) as trial:
+        everything = keys_in(trial, 0)
         with up_in(tmp_path, "real", *line, "--transport", "peers") as job:
             assert drop(tmp_path, job.run, GONE).returncode == 0
-        time.sleep(35)  # Nodes look beside the manifest twice a minute.
-        keys = keys_in(trial, 1) | keys_in(trial, 2)
-        with bug_shows():
-            assert GONE not in keys
+        assert keys_in(trial, 1) == everything - {GONE}
 
 
 def test_an_unnamed_jobs_line_is_refused_once_its_corpus_is_indexed_anew(

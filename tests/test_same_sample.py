@@ -67,6 +67,19 @@ def test_an_added_row_is_taken_down_though_its_type_has_changed(
     assert everything - later.result() == {key}
 
 
+def test_no_takedown_is_confirmed_on_an_added_sources_manifest_in_a_jobs_folder(
+    up: Callable[..., Cluster], folder: Path, listing: Listing
+) -> None:
+    flags = ["--source", f"web={folder}/web", "--manifest", folder.with_name("job")]
+    write(folder, {"web/0.jsonl": rows([0]), "news/1.jsonl": rows([1, 2])})
+    output_of("index", *flags)
+    job = up(1, "--readers", 2, *flags, corpus=None)
+    job.epoch(0)
+    job.command("corpus", "add", f"news={folder}/news")
+    (copy,) = job.run.glob("manifest.added-" + "?" * 16)
+    assert "only a copy" in refusal("takedown", "--manifest", copy, "--keys", listing(["1.jsonl#0"]))
+
+
 def test_an_added_key_with_other_bytes_stops_the_job(
     up: Callable[..., Cluster], folder: Path, take_down: TakeDown
 ) -> None:

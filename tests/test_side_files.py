@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import json
 import shutil
 from contextlib import closing
 from http.server import BaseHTTPRequestHandler
@@ -68,13 +69,34 @@ def test_a_running_job_keeps_to_its_manifest_when_its_link_moves_on(
     (tmp_path / "next").replace(tmp_path / "latest")
     take_down(path, [late])
     assert keys_of(job, 1) == {dropped, *rest}
-    code = command("corpus", job.run, "drop", "--keys", listing([dropped])).returncode
+    job.command("corpus", "drop", "--keys", listing([dropped]))
     job.kill("m0")
     job.restart("m0")
-    wait_until(lambda: "not this job's manifest" in job.log.read_text() + job.command("status"), "it says so")
-    assert not [*other.parent.glob("job.takedown-*"), *other.parent.glob("job.change-*")]
+    take_down(path, [rest.pop()])
+    assert keys_of(job, 2) == set(rest)
+    assert json.loads(job.command("corpus", "add", "news=synthetic:samples=4,size=9")) == {"from_epoch": 3}
+    assert not [it for kind in ("takedown", "change", "reached") for it in other.parent.glob(f"job.{kind}-*")]
     anew = up(1, "--job", "ours", "--manifest", path, "--readers", 2, corpus=folder)
-    assert code != 0 or keys_of(anew, 0) == set(rest)
+    assert keys_of(anew, 0) == set(rest)
+    assert [it.read_text() for it in path.parent.glob("job.reached-" + "?" * 16)] == ["3\n"]
+
+
+@pytest.mark.parametrize("link", ["of the file", "of its folder"])
+def test_a_new_master_knows_where_the_link_led_before_it_moved_to_a_copy(
+    up: Up, tmp_path: Path, folder: Path, samples: Samples, path: Path, take_down: TakeDown, link: str
+) -> None:
+    gone, *rest = samples
+    copy = shutil.copytree(path.parent, tmp_path / "v2") / "job"
+    for name, target in [("latest", path), ("next", copy)]:
+        (tmp_path / name).symlink_to(target if link == "of the file" else target.parent)
+    given = tmp_path / ("latest" if link == "of the file" else "latest/job")
+    job = up(1, "--job", "ours", "--manifest", given, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    job.kill("m0")
+    (tmp_path / "next").replace(tmp_path / "latest")
+    job.restart("m0")
+    take_down(path, [gone])
+    assert keys_of(job, 1) == set(rest)
 
 
 @pytest.mark.parametrize("link", ["of the file", "of its folder"])
@@ -95,7 +117,7 @@ def test_a_running_job_heeds_a_takedown_through_its_link_after_that_has_moved_on
 
 
 def test_a_master_with_no_copy_of_the_manifest_notices_that_its_link_has_moved_on(
-    tmp_path: Path, folder: Path, samples: Samples, path: Path
+    tmp_path: Path, folder: Path, samples: Samples, path: Path, take_down: TakeDown
 ) -> None:
     write_corpus(tmp_path / "other", 7, 300)
     output_of("index", tmp_path / "other", "--manifest", tmp_path / "v2/job")
@@ -113,7 +135,7 @@ def test_a_master_with_no_copy_of_the_manifest_notices_that_its_link_has_moved_o
             "--transport",
             "peers",
         ]
-        corpus = ["--corpus", folder, "--manifest", link]
+        corpus, (gone, *rest) = ["--corpus", folder, "--manifest", link], samples
         nodes.start("master", "m0", *master, *corpus, "--readers", 2)
         nodes.start("sender", "s0", "--master", nodes.address, *corpus)
         nodes.start("worker", "w0", "--master", nodes.address, "--dir", "w0")
@@ -122,8 +144,9 @@ def test_a_master_with_no_copy_of_the_manifest_notices_that_its_link_has_moved_o
         nodes.stop("m0", wiped=True)
         link.unlink()
         link.symlink_to(tmp_path / "v2/job")
+        take_down(path, [gone])
         nodes.start("master", "m0", *master)
-        nodes.await_log("m0", "not this job's manifest")
+        assert keys_of(nodes, 1) == set(rest)
 
 
 def test_a_views_master_that_restarts_after_its_link_has_moved_on_misses_no_takedown(
@@ -140,12 +163,12 @@ def test_a_views_master_that_restarts_after_its_link_has_moved_on_misses_no_take
     link.unlink()
     link.symlink_to(tmp_path / "v2/job")
     take_down(path, [gone])
+    away = path.parent.rename(tmp_path / "away")
     job.restart("m0")
     wait_until(lambda: "not this job's manifest" in job.log.read_text(), "the master says so")
     with pytest.raises(reshuffle.Timeout):
         job.connect("w0").epoch(1, 1)
-    link.unlink()
-    link.symlink_to(path)
+    away.rename(path.parent)
     assert keys_of(job, 1) == set(samples) - {blocked, gone}
 
 
@@ -163,7 +186,7 @@ def test_a_running_job_waits_for_a_file_that_is_missing(
     gone, *rest = samples
     job = up(1, "--manifest", url, "--readers", 2, corpus=folder)
     job.epoch(0)
-    store.interfere = lambda it: it.path == f"/{missing}" and (404, b"")
+    store.interfere = lambda it: urlsplit(it.path).path == f"/{missing}" and (404, b"")
     take_down(store.root / "job", [gone])
     said = "takedown-1 is missing" if missing != "job" else "there is no manifest"
     wait_until(lambda: said in str(job.status()), "status says so")
@@ -197,7 +220,7 @@ def test_keys_that_see_a_takedown_and_no_witness_are_refused_whatever_is_said(
         reshuffle.open(folder, url)
 
 
-@pytest.mark.parametrize("heeds", ["no-cache", "a query", "nothing"])
+@pytest.mark.parametrize("heeds", ["no-cache", "a query", "a query, and gives no age", "nothing"])
 def test_a_cache_hides_no_takedown(
     folder: Path, samples: Samples, store: Any, url: str, take_down: TakeDown, heeds: str
 ) -> None:
@@ -205,9 +228,11 @@ def test_a_cache_hides_no_takedown(
         asks_anew = {
             "no-cache": request.headers["Cache-Control"] == "no-cache",
             "a query": "?" in request.path,
+            "a query, and gives no age": "?" in request.path,
         }
-        return "take" in request.path and not asks_anew.get(heeds) and (404, b"", {"Age": 5})
+        return "take" in request.path and not asks_anew.get(heeds) and (404, b"", age)
 
+    age = {} if "no age" in heeds else {"Age": 5}
     gone, *rest = samples
     take_down(url, [gone])
     store.interfere = as_a_cache_does

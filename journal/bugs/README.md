@@ -205,6 +205,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
 - [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
 - [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
+- [Only a master's memory knew where a link had led](changes/only-a-masters-memory-knew-where-a-link-led.md)
+- [A declared move left the highest epoch, or another line's drops, behind](changes/a-move-left-more-behind.md)
+- [A cache that gave no age hid a takedown](changes/a-cache-with-no-age-hid-a-takedown.md)
+- [A takedown on a job's copy of an added manifest bound nothing](changes/a-takedown-on-a-copy-of-an-added-manifest.md)
+- [A view that was made through a link lay beside the link](changes/a-view-lay-beside-a-link.md)
 - [On WebDAV one takedown overwrote another, or left half a file](changes/webdav-overwrote-a-takedown.md)
 - [A link that moved on took a running job along](changes/a-link-took-a-job-along.md)
 - [The former manifest at a URL did not serve all jobs](changes/a-former-manifest-at-a-url-was-of-no-use.md)

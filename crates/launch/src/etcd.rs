@@ -111,7 +111,10 @@ impl Launch {
             Ok(Some(line)) => bail!(line),
             _ => {
                 let (name, spec) = (record.name.clone(), record.spec.clone());
-                self.args.check_nothing_stays(&Departure { home: home.to_string(), name, spec }, manifest)
+                self.args.check_nothing_stays(
+                    &Departure { home: home.to_string(), name, spec, is_recorded: true },
+                    manifest,
+                )
             }
         }
     }

@@ -37,8 +37,8 @@ pub struct LaunchFlags {
     corpus: Option<Location>,
     #[command(flatten)]
     pub selection: SelectionFlags,
-    /// Pins the job to this manifest, so that new files are left out: a file of `reshuffle index`, or a URL, which is
-    /// written if it has none [default: index the corpus]
+    /// Pins the job to this manifest, so that new files are left out: a path or URL at which
+    /// `reshuffle index` has put it [default: index the corpus]
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     pub manifest: Option<ManifestPlace>,
     #[command(flatten)]

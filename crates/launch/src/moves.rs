@@ -41,7 +41,12 @@ impl LaunchFlags {
         let Some(report) = reports.into_iter().find(|it| it.leads) else { return Ok(()) };
         let spec =
             report.changed.unwrap_or_else(|| self.job.resuming(Some(running.job.scheme)).spec(manifest));
-        let job = Departure { home: self.home_of(running).into(), name: running.name().cloned(), spec };
+        let job = Departure {
+            home: self.home_of(running).into(),
+            name: running.name().cloned(),
+            spec,
+            is_recorded: true,
+        };
         self.check_nothing_stays(&job, manifest)
     }
 

@@ -59,6 +59,7 @@ impl Master {
             spec: self.spec().cloned(),
             term: self.council.led_in().or(record.map(|record| record.number.term)).unwrap_or_default(),
             home: record.and_then(|record| record.payload.home.clone()),
+            trail: record.map(|record| record.payload.trail.clone()).unwrap_or_default(),
             indexing: (self.indexing)().filter(|_| self.spec().is_none() && self.settings_to_found.is_none()),
             unread_takedowns: self.unread_takedowns(now),
             has_etcd: self.council.has_etcd(),

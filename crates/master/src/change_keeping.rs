@@ -18,6 +18,8 @@ const LOOK_HOLDS_FOR: Duration = ms(3000);
 pub struct Errand {
     /// The manifest beside which they lie: this master's `--manifest`, or else the record's.
     pub place: String,
+    /// The other paths to which links at that place have led.
+    pub trail: Vec<String>,
     pub name: Option<JobName>,
     pub spec: JobSpec,
     /// The files must first be given the changes that they lack.
@@ -103,6 +105,7 @@ impl Master {
         let is_recorded = self.council.current().is_some() && self.home_to_leave().is_none();
         Some(Errand {
             place: place.into(),
+            trail: self.recorded_trail().into(),
             name,
             spec,
             writes,

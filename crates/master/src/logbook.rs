@@ -33,6 +33,7 @@ impl Saved {
             run: Some(record.run),
             spec: Some(decided.spec),
             home: decided.home,
+            trail: decided.trail,
             ..logbook.status(&JobState::new(decided.roster, decided.release), self.holder.promised().term)
         };
         Some(status.in_trainers_epochs())
@@ -184,6 +185,7 @@ impl Logbook {
             corpus: self.corpus.clone(),
             unread_takedowns: None,
             home: None,
+            trail: Vec::new(),
             is_just_founded: false,
             indexing: None,
         }

@@ -31,6 +31,10 @@ const MOST_LOOKS_AT_ONCE: usize = 16;
 pub struct Look {
     /// The manifest beside which they lie. Absent if the job would have none from now on.
     pub place: Option<String>,
+    /// The other paths to which links at that place have led. The shell adds those to which they lead now.
+    pub trail: Vec<String>,
+    /// The name and settings of a job with readers that this master leads. Other machines may drop samples under them.
+    pub running: Option<(JobName, JobSpec)>,
     /// The look is good only if the job may go from there to `place`.
     pub leaves: Option<Departure>,
     /// The manifest that the user has given, if that place has only a copy. The shell fills it in.
@@ -56,6 +60,8 @@ pub struct Departure {
     pub name: Option<JobName>,
     /// With every change that the master knows of.
     pub spec: JobSpec,
+    /// A record has that name and those settings. Otherwise only the line has, which may be wrong.
+    pub is_recorded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -134,10 +140,14 @@ impl Master {
         }
         let look = Look {
             place: place.map(String::from),
+            trail: self.recorded_trail().into(),
+            running: (self.committed().filter(|it| self.council.is_leading() && it.spec.grid.is_some()))
+                .and_then(|job| Some((job.name.clone()?, job.spec.clone()))),
             leaves: self.home_to_leave().zip(self.known_settings()).map(|(home, spec)| Departure {
                 home: home.into(),
                 name: self.recorded_name().cloned(),
                 spec: spec.clone(),
+                is_recorded: self.council.latest().is_some(),
             }),
             original: None,
             corpus,
@@ -212,12 +222,13 @@ impl Master {
     /// The master may have learnt of a later record since the look began.
     fn is_for_the_job(&self, look: &Look) -> bool {
         self.place_of_the_manifest() == look.place.as_deref()
+            && self.recorded_trail().iter().all(|it| look.trail.contains(it))
             && (self.home_to_leave().is_none() || look.leaves.as_ref().is_some_and(|it| self.is_the_jobs(it)))
             && self.spec().is_some_and(|it| it.corpus == look.corpus)
             && self.known_additions() == look.additions
     }
 
-    fn good_look(&self) -> Option<&Look> {
+    pub(crate) fn good_look(&self) -> Option<&Look> {
         self.watch.good.as_ref().map(|it| &it.0).filter(|it| self.is_for_the_job(it))
     }
 

@@ -93,17 +93,30 @@ pub struct Series<E = Entry> {
     names: Vec<ChangeFiles<E>>,
     /// How often what the files hold has been seen to change.
     version: u64,
+    /// That of the job's record.
+    pub trail: Vec<String>,
+    /// Whether it writes back the files that have gone since they were read.
+    pub restores: bool,
 }
 
 impl<E: Kind> Series<E> {
     /// Reads nothing yet. There may be several names of the manifest that do not lead to each other.
     pub fn beside(given: Vec<ManifestPlace>, patience: Patience) -> Self {
-        Self { course: Course::of(given), patience, names: Vec::new(), version: 0 }
+        Self {
+            course: Course::of(given),
+            patience,
+            names: Vec::new(),
+            version: 0,
+            trail: Vec::new(),
+            restores: true,
+        }
     }
 
     /// If it succeeds, this has all that was written before it began. It reads only the files that have changed.
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
+        self.course.remember(&self.trail)?;
         let (mut names, manifests) = self.course.follow()?;
+        self.course.extend(&mut self.trail);
         if E::BINDS_BY_THE_NAME {
             names.splice(..0, self.course.given_besides(&names));
         }
@@ -116,7 +129,8 @@ impl<E: Kind> Series<E> {
         // Files may outlast their manifest. But a mount point must not be given any, nor make this forget one.
         let mut names =
             self.names.iter_mut().zip(surveys).filter(|it| confirmed.is_ok() || it.0.files.is_empty());
-        let outcome = names.try_for_each(|(files, survey)| files.take_in(&survey, &mut self.version));
+        let outcome =
+            names.try_for_each(|(files, survey)| files.take_in(&survey, &mut self.version, self.restores));
         confirmed.and(outcome)
     }
 
@@ -218,8 +232,8 @@ impl<E: Kind> ChangeFiles<E> {
         Ok(self.manifest.list(stem, self.patience)?.map(|it| it.into_iter().filter_map(numbered).collect()))
     }
 
-    /// Writes back, as far as it can, the files that have gone since they were read.
-    fn take_in(&mut self, survey: &Survey, version: &mut u64) -> Result<(), CorpusError> {
+    /// If it `restores`, it writes back, as far as it can, the files that have gone since they were read.
+    fn take_in(&mut self, survey: &Survey, version: &mut u64, restores: bool) -> Result<(), CorpusError> {
         self.has_seen_the_end = false;
         for number in 1..=survey.highest.max(self.files.len()) {
             let (stamp, known) = (survey.versions.get(&number), self.files.get(number - 1));
@@ -228,7 +242,7 @@ impl<E: Kind> ChangeFiles<E> {
             {
                 continue;
             }
-            if let Some((_, entry)) = known.filter(|_| stamp.is_none()) {
+            if let Some((_, entry)) = known.filter(|_| restores && stamp.is_none()) {
                 _ = self.file(number).create(&entry.as_ref().map_or(PLACEHOLDER.into(), encode));
             }
             match (self.read(number)?, self.files.get_mut(number - 1)) {

@@ -1,7 +1,8 @@
 //! The names beside which a job's files lie, while links are pointed elsewhere under it.
 //!
 //! A link that now leads to a copy of the manifest adds that place to the earlier ones. One that has moved on to another
-//! manifest, as `latest` does, takes no job along.
+//! manifest, as `latest` does, takes no job along. The job's record has the places as its *trail*, so that every
+//! master and command goes by the same ones.
 
 use std::path;
 
@@ -31,6 +32,26 @@ impl Course {
     pub fn insist_on(&mut self, own: &str, digest: [u8; 32]) {
         let own = Manifest::open(own.as_ref()).ok().filter(|it| it.digest() == digest);
         (self.digest, self.whole) = (Some(digest), own.map(|it| it.whole().digest()));
+    }
+
+    /// Takes in the places of a job's trail that have had its manifest, as this machine sees them.
+    pub fn remember(&mut self, trail: &[String]) -> Result<(), CorpusError> {
+        for name in trail.iter().rev().map(|it| ManifestPlace::Path(it.into())) {
+            let is_known = is_among(&self.last, &name) || is_among(&self.earlier, &name);
+            if !is_known && digest_at(&name).is_some() && self.has_had_ours(&name)? {
+                if self.last.is_empty() { self.last.push(name) } else { self.earlier.insert(0, name) }
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts the places that count now at the end of a job's trail. It keeps the others, which other machines may see.
+    pub fn extend(&self, trail: &mut Vec<String>) {
+        let is_another_path =
+            |it: &&ManifestPlace| matches!(it, ManifestPlace::Path(_)) && !is_among(&self.given, it);
+        let names = Vec::from_iter(self.last.iter().filter(is_another_path).map(ToString::to_string));
+        trail.retain(|it| !names.contains(it));
+        trail.extend(names);
     }
 
     /// The names that count now, with the manifest's own last. With them come those at which a manifest must be.
@@ -75,6 +96,35 @@ impl Course {
             || home.set_aside_as(whole)?.exists()?
             || with_views.any(|it| it.find_beside(ours).is_some()))
     }
+}
+
+/// The names that count now for the job with this `home` and `trail`, and the manifest or view with this digest, which this
+/// machine may have at `own`. The manifest's own name is last.
+pub fn names_of_job(
+    home: &ManifestPlace,
+    trail: &[String],
+    own: &str,
+    digest: [u8; 32],
+) -> Result<Vec<ManifestPlace>, CorpusError> {
+    if trail.is_empty() {
+        return home.through_links();
+    }
+    let mut course = Course::of(vec![home.clone()]);
+    course.insist_on(own, digest);
+    course.remember(trail)?;
+    Ok(course.follow()?.0)
+}
+
+/// The job's own manifest, if the links at its `home` have moved on to another. See [`names_of_job`].
+pub fn left_by_its_link(
+    home: &ManifestPlace,
+    trail: &[String],
+    own: &str,
+    digest: [u8; 32],
+) -> Option<ManifestPlace> {
+    trail.first()?;
+    let now = in_its_real_folder(&home.home().ok()?);
+    names_of_job(home, trail, own, digest).ok()?.pop().filter(|it| it.to_string() != now.to_string())
 }
 
 fn is_among(names: &[ManifestPlace], name: &ManifestPlace) -> bool {

@@ -2,10 +2,11 @@
 //! `run` before it ends an earlier launch.
 
 use std::{
-    sync::{Mutex, MutexGuard},
+    sync::{Mutex, MutexGuard, mpsc},
     time::Instant,
 };
 
+use anyhow::anyhow;
 use reshuffle_corpus::CorpusError;
 use reshuffle_master::{Departure, LEASE, LookFailure};
 use reshuffle_plan::grid::TakenDrops;
@@ -14,6 +15,7 @@ use reshuffle_wire::status::CorpusPaths;
 use crate::{
     moves::{ChangesOfJob, objection_to_line},
     pinning::ManifestPlace,
+    reached::Reached,
     takedowns::Takedowns,
 };
 
@@ -22,6 +24,28 @@ pub fn failure_of(error: &CorpusError) -> LookFailure {
         true => LookFailure::Unreachable(error.to_string()),
         false => LookFailure::Unusable(error.to_string()),
     }
+}
+
+/// Notes beside the new `place` how far the job has come at its former `home`, as far as that answers. A job need not be
+/// able to write there.
+pub fn carry_the_highest_epoch(
+    home: &ManifestPlace,
+    place: &ManifestPlace,
+    job: &Departure,
+) -> Result<(), LookFailure> {
+    if job.spec.grid.is_none() {
+        return Ok(());
+    }
+    let [old, new] = [home, place].map(|it| Reached::of(it, job.name.as_ref(), &job.spec));
+    let (done, outcome) = mpsc::channel();
+    reshuffle_threads::spawn(move || _ = done.send(new.take_over_from(&old)));
+    let silence = |_| Err(anyhow!("the job's highest epoch is not noted beside {place} yet"));
+    let Err(error) = outcome.recv_timeout(LEASE).unwrap_or_else(silence) else { return Ok(()) };
+    match error.downcast_ref::<CorpusError>() {
+        Some(error) if error.is_transient() && !error.awaits_other_keys() => return Err(failure_of(error)),
+        _ => tracing::warn!("{error:#}; so give the job's next `corpus add` its --highest-epoch"),
+    }
+    Ok(())
 }
 
 pub struct Move {
@@ -50,6 +74,11 @@ impl Move {
     /// Whether the former manifest has answered, and the files beside it have not. If that lasts, the move is refused.
     pub fn is_withheld(&self) -> bool {
         self.trying().as_ref().is_some_and(|it| it.withheld.is_some())
+    }
+
+    /// Whether the former place has been given up.
+    pub fn is_from_a_silent_place(&self) -> bool {
+        self.trying().is_some()
     }
 
     /// Fails unless the line leads from the job's `home` to this `place`, or to none.
@@ -88,6 +117,11 @@ impl Move {
             );
             return Ok(());
         }
+        // The manifest is asked first, since the files beside it may never answer.
+        let is_there = home.exists().ok();
+        if let Some(trying) = self.trying().as_mut() {
+            trying.withheld = is_there.filter(|&it| it).map(|_| "they do not answer".into());
+        }
         let (mut takedowns, mut changes) = (Takedowns::beside(home), ChangesOfJob::beside(home, job));
         // What lies beside a manifest that is gone is read all the same.
         let failure = [takedowns.catch_up(), changes.catch_up()].into_iter().find_map(Result::err);
@@ -112,6 +146,12 @@ impl Move {
             format!("samples of this job are taken down from {home}")
         } else if changes.go_beyond(place, drops, &self.paths).map_err(|it| failure_of(&it))? {
             format!("this job has added or dropped samples beside {home}")
+        } else if changes.may_be_meant(place).map_err(|it| failure_of(&it))? {
+            return Err(LookFailure::Refused(format!(
+                "a job with this name or these settings has added or dropped samples beside {home}, and this line would \
+                 not continue it; give that job's corpus, name and settings or, to begin without its changes, leave \
+                 --moved-from out"
+            )));
         } else {
             *self.trying() = trying;
             return verdict;

@@ -14,7 +14,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{CorpusError, Manifest, Patience, set_aside_extension};
 use reshuffle_master::identity::{self, Job};
-use reshuffle_plan::{JobSpec, SchemeKind, grid::Slot};
+use reshuffle_plan::{
+    JobSpec, SchemeKind,
+    grid::{Slot, TakenDrops},
+};
 use reshuffle_wire::{
     record::{JobKey, JobName},
     status::CorpusPaths,
@@ -78,10 +81,7 @@ impl ChangedJobs {
                 reshuffle_master::difference(&JobKey::of(other), &new).unwrap_or_default()
             );
         }
-        let was_this_line = |(old, _): &&(JobSpec, _)| {
-            let [old, new] = [old, &new].map(JobKey::of);
-            (old.seed, old.spare, old.grid) == (new.seed, new.spare, new.grid)
-        };
+        let was_this_line = |(old, _): &&(JobSpec, _)| have_one_line(old, &new);
         if let Some((_, former)) =
             self.set_aside.iter().rfind(was_this_line).filter(|_| meant.is_none() && !manifest.is_view())
         {
@@ -120,6 +120,26 @@ impl KeptChanges {
     pub fn of_the_job_on(mut self, own: &str, digest: [u8; 32]) -> Self {
         self.places.insist_on(own, digest);
         self
+    }
+
+    #[must_use]
+    pub(crate) fn only_to_read(mut self) -> Self {
+        self.places.restores = false;
+        self
+    }
+
+    /// From now on, the places of this trail of the job count too.
+    pub fn remember(&mut self, trail: &[String]) {
+        self.places.trail = trail.into();
+    }
+
+    /// The drops that this job lacks, of those that the files have of it or of its namesake under another scheme.
+    pub(crate) fn drops_beyond(&mut self, name: &JobName, spec: &JobSpec) -> Result<TakenDrops, CorpusError> {
+        self.catch_up()?;
+        let jobs = self.jobs(Some(name)).collect::<Result<Vec<_>, _>>()?;
+        let theirs = jobs.iter().find(|it| it.is_same_job(spec)).or(under_another_scheme(&jobs, spec));
+        let all = theirs.iter().fold(spec.clone(), |all, it| all.with_drops_of(it, 0));
+        Ok(TakenDrops::of_job(spec, all.removals()[spec.removals().len()..].iter().map(|it| &it.samples)))
     }
 
     pub fn read(manifest: &ManifestPlace, job: Option<&JobName>) -> Result<ChangedJobs, CorpusError> {
@@ -291,10 +311,14 @@ impl KeptChanges {
     }
 }
 
-fn rule_out_another_scheme(name: Option<&JobName>, namesakes: &[JobSpec], spec: &JobSpec) -> Result<()> {
+/// The job that has changed its corpus under this one's name and settings, but another scheme.
+fn under_another_scheme<'a>(namesakes: &'a [JobSpec], spec: &JobSpec) -> Option<&'a JobSpec> {
     let is_known = namesakes.iter().any(|it| it.is_same_job(spec));
-    let twin = namesakes.last().filter(|it| !is_known && it.has_changed_corpus() && are_alike(it, spec));
-    let Some((name, twin)) = name.zip(twin) else { return Ok(()) };
+    namesakes.last().filter(|it| !is_known && it.has_changed_corpus() && are_alike(it, spec))
+}
+
+fn rule_out_another_scheme(name: Option<&JobName>, namesakes: &[JobSpec], spec: &JobSpec) -> Result<()> {
+    let Some((name, twin)) = name.zip(under_another_scheme(namesakes, spec)) else { return Ok(()) };
     bail!(
         "the job {name} has added or dropped samples under --scheme {}, and the job that is stored here has that name \
          and --scheme {}; to go on with the former, give a new --dir. To go on with this one, give it a copy of the \
@@ -373,8 +397,14 @@ pub fn copy_mark_of(paths: &CorpusPaths) -> Option<PathBuf> {
     Some(Path::new(&paths.manifest).with_file_name(COPY_MARK)).filter(|mark| mark.exists())
 }
 
+/// Whether one line could give both, as the corpus changes.
+pub(crate) fn have_one_line(one: &JobSpec, other: &JobSpec) -> bool {
+    let [one, other] = [one, other].map(JobKey::of);
+    (one.seed, one.spare, one.grid) == (other.seed, other.spare, other.grid)
+}
+
 /// Whether the two are one job, but perhaps for their schemes.
-fn are_alike(one: &JobSpec, other: &JobSpec) -> bool {
+pub(crate) fn are_alike(one: &JobSpec, other: &JobSpec) -> bool {
     JobSpec { scheme: other.scheme, ..one.clone() }.is_same_job(other)
 }
 

@@ -3,7 +3,7 @@
 pub mod advice;
 mod change_files;
 pub mod corpus;
-mod course;
+pub mod course;
 pub mod departure;
 pub mod eraser;
 pub mod flags;
@@ -15,6 +15,7 @@ pub mod kept_changes;
 pub mod logging;
 pub mod mix_report;
 pub mod moves;
+pub mod namesakes;
 pub mod nodes;
 pub mod other_jobs;
 pub mod pinning;

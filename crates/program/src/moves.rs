@@ -11,8 +11,8 @@ use reshuffle_plan::{JobSpec, grid::TakenDrops};
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
-    change_files::{ChangeFiles, Series},
-    kept_changes::{copy_mark_of, filed_as, is_or_was_a_copy},
+    change_files::{ChangeFiles, Entry, Series},
+    kept_changes::{KeptChanges, are_alike, copy_mark_of, filed_as, have_one_line, is_or_was_a_copy},
     pinning::ManifestPlace,
 };
 
@@ -47,7 +47,29 @@ impl<'a> ChangesOfJob<'a> {
     }
 
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
-        if self.job.spec.grid.is_some() { self.files.catch_up() } else { Ok(()) }
+        let Departure { name, spec, is_recorded, .. } = self.job;
+        let are_needed = KeptChanges::concern(name.as_ref(), spec.grid.is_some(), *is_recorded);
+        if are_needed { self.files.catch_up() } else { Ok(()) }
+    }
+
+    /// Whether a line with no record may mean a job that has changes here, and that it would not continue: one with its
+    /// name, or an unnamed one with its settings. Such a line is refused at this place, and so must not get round it.
+    pub fn may_be_meant(&self, place: Option<&ManifestPlace>) -> Result<bool, CorpusError> {
+        let (name, spec) = (filed_as(self.job.name.as_ref()), &self.job.spec);
+        let mut entries = self.files.iter().flat_map(ChangeFiles::entries).map(|it| it.1);
+        let is_meant = |it: &Entry| match (filed_as(it.job.as_ref()), name) {
+            (None, None) => have_one_line(&it.settings, spec),
+            (None, Some(_)) => are_alike(&it.settings, spec),
+            (theirs, ours) => theirs == ours,
+        };
+        if self.job.is_recorded
+            || self.changes().next().is_some()
+            || !entries.any(|it| it.settings.has_changed_corpus() && is_meant(it))
+        {
+            return Ok(false);
+        }
+        let Some(mut new) = place.map(|it| Self::beside(it, self.job)) else { return Ok(true) };
+        new.catch_up().map(|()| new.changes().next().is_none())
     }
 
     /// Whether they have a change that the job would lack at the new `place`, which has these `takedowns`.
@@ -81,8 +103,7 @@ impl<'a> ChangesOfJob<'a> {
         let Departure { name, spec, .. } = self.job;
         let entries = self.files.iter().flat_map(ChangeFiles::entries).map(|it| it.1);
         let named = entries.filter(|it| filed_as(it.job.as_ref()) == filed_as(name.as_ref()));
-        let is_the_job = |it: &&JobSpec| JobSpec { scheme: it.scheme, ..spec.clone() }.is_same_job(it);
-        named.map(|it| &it.settings).filter(is_the_job)
+        named.map(|it| &it.settings).filter(|it| are_alike(spec, it))
     }
 }
 

@@ -19,6 +19,8 @@ const BETWEEN_READS: Duration = Duration::from_millis(30);
 #[derive(Clone)]
 pub struct Reached {
     manifest: ManifestPlace,
+    /// The names that count for the job, if not those on the way to its manifest now.
+    names: Option<Vec<ManifestPlace>>,
     extension: String,
     /// All orders of a job share its additions. This is the extension of the note of its plain order.
     of_the_job: String,
@@ -35,7 +37,21 @@ impl Reached {
         let name = filed_as(job).map_or("", JobName::as_str);
         let id = blake3::Hasher::new().update(&order.0).update(name.as_bytes()).finalize();
         let extension = format!("{REACHED}{:.16}", id.to_hex());
-        Self { manifest: manifest.clone(), of_the_job: extension.clone(), extension }
+        Self { manifest: manifest.clone(), names: None, of_the_job: extension.clone(), extension }
+    }
+
+    /// The note beside these names, of which the manifest's own is last.
+    #[must_use]
+    pub fn along(&self, names: &[ManifestPlace]) -> Self {
+        Self { names: Some(names.into()), ..self.clone() }
+    }
+
+    fn names(&self) -> Result<Vec<ManifestPlace>> {
+        Ok(self.names.clone().map_or_else(|| self.manifest.through_links(), Ok)?)
+    }
+
+    fn home(&self) -> Result<ManifestPlace> {
+        Ok(self.names()?.pop().expect("a manifest has a place"))
     }
 
     fn named(&self, extension: String) -> Self {
@@ -59,7 +75,7 @@ impl Reached {
 
     /// Whether the job has noted any epoch there, or beside a manifest that was moved there with its files.
     pub fn exists(&self) -> Result<bool> {
-        let mut places = self.manifest.through_links()?.into_iter();
+        let mut places = self.names()?.into_iter();
         places.try_fold(false, |found, it| {
             Ok(found || it.read_beside(&self.extension, Patience::Waits)?.is_some())
         })
@@ -82,7 +98,7 @@ impl Reached {
         let mut notes = vec![self.clone(), self.away_from_home(), self.of_other_orders()];
         notes.extend((self.extension != self.of_the_job).then(|| self.named(self.of_the_job.clone())));
         let mut most = 0;
-        for place in self.manifest.through_links()? {
+        for place in self.names()? {
             for note in &notes {
                 most = most.max(note.read_at(&place)?.unwrap_or(0));
             }
@@ -101,17 +117,25 @@ impl Reached {
     }
 
     pub fn has_a_gap(&self) -> Result<bool> {
-        Ok(self.gap().read_at(&self.manifest.home()?)? == Some(1))
+        Ok(self.gap().read_at(&self.home()?)? == Some(1))
+    }
+
+    /// For a job that has moved here from the place of this other note.
+    pub fn take_over_from(&self, former: &Self) -> Result<()> {
+        let epoch = former.read()?;
+        if epoch <= self.read()? {
+            return Ok(());
+        }
+        if former.has_a_gap()? {
+            self.gap().raise_to(1)?;
+        }
+        self.raise_to(epoch)
     }
 
     /// The user has said that no epoch from this one on has been released.
     pub fn close_the_gap_at(&self, epoch: Epoch) -> Result<()> {
         self.raise_to(epoch)?;
-        if self.has_a_gap()? {
-            self.manifest.home()?.beside(&self.gap().extension).replace(b"0\n")
-        } else {
-            Ok(())
-        }
+        if self.has_a_gap()? { self.home()?.beside(&self.gap().extension).replace(b"0\n") } else { Ok(()) }
     }
 
     fn read_at(&self, manifest: &ManifestPlace) -> Result<Option<Epoch>> {
@@ -137,7 +161,7 @@ impl Reached {
             true => Ok(()),
             false => manifest.beside(&self.extension).replace(format!("{epoch}\n").as_bytes()),
         };
-        let mut places = self.manifest.through_links()?;
+        let mut places = self.names()?;
         let last = places.pop().expect("a manifest has a place");
         places.iter().for_each(|link| _ = raise(link));
         raise(&last)

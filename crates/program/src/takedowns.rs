@@ -91,6 +91,17 @@ impl Takedowns {
         self
     }
 
+    /// As [`Self::catch_up`], also at the places of a job's `trail`. It adds those to which links now lead.
+    pub fn catch_up_along(&mut self, trail: &mut Vec<String>) -> Result<(), CorpusError> {
+        self.places.trail.clone_from(trail);
+        let outcome = self.catch_up();
+        // A private job keeps nothing beside the manifest that it was given.
+        if !self.is_of_a_copy {
+            trail.clone_from(&self.places.trail);
+        }
+        outcome
+    }
+
     /// The `--manifest` that the user has given.
     pub fn manifest(&self) -> &ManifestPlace {
         &self.manifest
@@ -170,7 +181,7 @@ impl Takedowns {
                     "put it back beside --manifest",
                 )
             };
-            let places = [ManifestPlace::Path(own.into()), self.manifest.clone()];
+            let places = [ManifestPlace::Path(own.into()), self.manifest.clone(), self.home.clone()];
             let added = JobManifests::added_beside(&places, addition)?.ok_or_else(missing)?;
             let mut found = self.samples_in(&added.added_as(name), true)?;
             found.retain(|it| !it.is_empty());

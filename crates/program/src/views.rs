@@ -3,12 +3,16 @@
 //! Only `reshuffle index` makes a view. Whatever else is given `--view` needs it to exist, and never falls back on the
 //! whole corpus. A job's change files and notes lie beside the manifest, and not beside its view.
 
-use std::{fmt, iter, str::FromStr};
+use std::{fmt, fs, iter, str::FromStr};
 
 use reshuffle_corpus::{CorpusError, Manifest, Patience, Selection};
+use reshuffle_folder::create_anew;
 use reshuffle_plan::Membership;
 
-use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace, side_files::VIEW};
+use crate::{
+    corpus::CorpusSpec, indexing::with_progress, kept_changes::is_read_only, pinning::ManifestPlace,
+    side_files::VIEW,
+};
 
 /// The value of `--view`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +53,20 @@ impl ManifestPlace {
             .map(beside)
             .find(|it| matches!(it.exists(), Ok(true)))
             .unwrap_or_else(|| beside(self))
+    }
+
+    /// Where `index` puts that view: beside a link's target, so that all of the manifest's names have it, unless only
+    /// the link's folder may be written.
+    pub fn place_for_view(&self, name: &ViewName) -> Result<Self, CorpusError> {
+        let (found, names) = (self.viewed_as(Some(name)), self.through_links()?);
+        let links = names.iter().take_while(|it| matches!(it, Self::Path(path) if path.is_symlink())).count();
+        let Some(target) = names.get(links).filter(|_| links > 0 && found.is_shown_absent()) else {
+            return Ok(found);
+        };
+        let place = target.beside(&format!("{VIEW}{name}"));
+        let trial =
+            place.draft_path().and_then(|it| create_anew(&it, 0o600).and_then(|_| fs::remove_file(it)));
+        Ok(if trial.is_err_and(|it| is_read_only(&it.into())) { found } else { place })
     }
 
     /// This manifest or its view, which must exist.

@@ -30,9 +30,11 @@ pub struct Patch {
     seal: Option<Seal>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     job: Option<Box<(RunId, Option<JobName>, JobSpec)>>,
-    /// The home counts as a part of `job`.
+    /// The home and its trail count as parts of `job`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     home: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    trail: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     roster: Option<Box<RosterChange>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -92,8 +94,9 @@ impl Patch {
                     ReleaseChange::Set(release.serial, release.portion(), members, new.is_early)
                 })
             });
-        let is_same_job =
-            old.is_some_and(|old| (&old.name, &old.spec, &old.home) == (&new.name, &new.spec, &new.home));
+        let is_same_job = old.is_some_and(|old| {
+            (&old.name, &old.spec, &old.home, &old.trail) == (&new.name, &new.spec, &new.home, &new.trail)
+        });
         Self {
             base: base.map(|base| base.number),
             number: record.number,
@@ -103,6 +106,7 @@ impl Patch {
             roster,
             release,
             home: new.home.as_ref().filter(|_| !is_same_job).cloned(),
+            trail: if is_same_job { Vec::new() } else { new.trail.clone() },
             frontier: new.frontier,
             unknown: new.unknown.clone(),
             voters: entries(base.map(|base| &*base.voters), &record.voters),
@@ -131,6 +135,7 @@ impl Patch {
             None => (base?.run, old?.name.clone(), old?.spec.clone()),
         };
         let home = if self.job.is_some() { self.home.clone() } else { old?.home.clone() };
+        let trail = if self.job.is_some() { self.trail.clone() } else { old?.trail.clone() };
         let roster = match self.roster.as_deref() {
             Some(RosterChange { version, launch, last_request, workers }) => {
                 Roster::new(*version, *launch, with_entries(old.map(|old| old.roster.workers()), workers))
@@ -162,8 +167,17 @@ impl Patch {
         let earlier_voters =
             self.earlier_voters.iter().map(|list| Arc::new(with_entries(Some(&voters), list))).collect();
         let Self { number, is_committed, seal, frontier, ref unknown, .. } = *self;
-        let payload =
-            Decisions { name, spec, roster, release, is_early, frontier, home, unknown: unknown.clone() };
+        let payload = Decisions {
+            name,
+            spec,
+            roster,
+            release,
+            is_early,
+            frontier,
+            home,
+            trail,
+            unknown: unknown.clone(),
+        };
         Some(JobRecord { run, number, voters, earlier_voters, is_committed, payload, seal })
     }
 }

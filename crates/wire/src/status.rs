@@ -76,6 +76,9 @@ pub struct Status {
     /// The `--manifest` that the record has. The master may have been given another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub home: Option<String>,
+    /// The other paths to which links at `home` have led, the latest last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trail: Vec<String>,
     /// Only in the answer to an `init`: the master has founded the job while that request waited.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_just_founded: bool,

@@ -6,6 +6,6 @@
 
 **Cause.** Each look forgot where the link had led, and took any manifest for the job's.
 
-**Fix.** A job keeps every place that it has seen, by its real folder. It adds a new one only if that has its manifest, or has set it aside. A master that restarts after the link has moved on holds the job, and says why.
+**Fix.** A job keeps every place that it has seen, by its real folder. It adds a new one only if that has its manifest, or has set it aside. [The record has those places](only-a-masters-memory-knew-where-a-link-led.md).
 
 **Test.** `test_a_running_job_keeps_to_its_manifest_when_its_link_moves_on` in `tests/test_side_files.py`.

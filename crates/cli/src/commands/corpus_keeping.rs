@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Result, ensure};
 use reshuffle_plan::{Epoch, JobSpec, grid::Addition};
 use reshuffle_program::{
+    course::left_by_its_link,
     kept_changes::{self, KeptChanges},
     pinning::ManifestPlace,
     reached::Reached,
@@ -19,10 +20,15 @@ use reshuffle_wire::status::Status;
 const AWAIT_A_FILE_FOR: Duration = Duration::from_secs(6);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// The `--manifest` beside which this job writes its changes.
+/// The `--manifest` beside which this job writes its changes, or where that led before it moved on.
 pub fn own_place(status: &Status) -> Option<ManifestPlace> {
     let is_the_originals = kept_changes::copy_mark_of(&status.corpus).is_some();
-    ManifestPlace::pinned_in(&status.corpus).filter(|_| !is_the_originals)
+    let given = ManifestPlace::pinned_in(&status.corpus).filter(|_| !is_the_originals)?;
+    let left_behind = status
+        .spec
+        .as_ref()
+        .and_then(|it| left_by_its_link(&given, &status.trail, &status.corpus.manifest, it.corpus));
+    Some(left_behind.unwrap_or(given))
 }
 
 /// What the job needs before its changes outlast its disks, if anything. `spec` has the change that is being made.

@@ -43,7 +43,7 @@ impl ViewLists {
 
 /// Writes the view of the manifest at `place`, unless it is there already. Fails if another has its name.
 pub fn make(whole: &Manifest, place: &ManifestPlace, name: &ViewName, lists: Lists) -> Result<()> {
-    let own_place = place.viewed_as(Some(name));
+    let own_place = place.place_for_view(name)?;
     let draft = ViewDraft::choose(whole, lists, &own_place.draft_path()?)?;
     let view = match own_place.find()? {
         Some(view) => view.verify_view().map(|()| view)?,

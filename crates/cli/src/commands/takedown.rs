@@ -54,15 +54,15 @@ pub struct Args {
 
 pub fn run(Args { manifest: place, keys, corpus, source, no_wait }: Args) -> Result<()> {
     let mut list = KeyList::open("--keys", &keys)?;
-    if matches!(&place, ManifestPlace::Path(path) if is_a_working_copy(path)) {
+    let mut listed = HashMap::new();
+    let after_tabs = read_distinct_keys(&mut list, &mut listed)?;
+    let (place, whole) = open(place)?;
+    if matches!(place.home()?, ManifestPlace::Path(path) if is_a_working_copy(&path)) {
         bail!(Refused(format!(
             "{place} is only a copy, in the cache or in a job's folder, where no job looks for takedowns; give the \
              jobs' --manifest. A job that has none takes `reshuffle corpus RUN drop`"
         )));
     }
-    let mut listed = HashMap::new();
-    let after_tabs = read_distinct_keys(&mut list, &mut listed)?;
-    let (place, whole) = open(place)?;
     let manifests = JobManifests::new(whole.clone(), None, None);
     manifests.rule_out_keys_after_tabs(&list, after_tabs)?;
     let samples = find(&manifests, listed, &list)?;

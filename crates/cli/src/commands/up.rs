@@ -20,8 +20,8 @@ pub struct Args {
     corpus: Option<Location>,
     #[command(flatten)]
     selection: SelectionFlags,
-    /// Pins the job to this manifest, so that new files are left out: a file of `reshuffle index`, or a URL, which is
-    /// written if it has none
+    /// Pins the job to this manifest, so that new files are left out: a path or URL at which
+    /// `reshuffle index` has put it
     #[arg(long, value_name = "PATH_OR_URL", value_parser = ManifestPlace::parser())]
     manifest: Option<ManifestPlace>,
     #[command(flatten)]

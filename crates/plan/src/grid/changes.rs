@@ -84,6 +84,22 @@ impl TakenDrops {
             && other.added.iter().all(|(digest, theirs)| covers(of(*digest), theirs))
     }
 
+    /// The reverse of [`Self::in_job`].
+    pub fn of_job<'a>(spec: &JobSpec, drops: impl Iterator<Item = &'a SampleSet> + Clone) -> Self {
+        let mut end = 0;
+        let mut among_the_next = |samples: u64| {
+            let ids = end..end + samples;
+            end = ids.end;
+            let own = |all: &SampleSet| {
+                all.iter().filter(|it| ids.contains(&it.0)).map(|it| SampleId(it.0 - ids.start)).collect()
+            };
+            Vec::from_iter(drops.clone().map(own).filter(|it: &SampleSet| !it.is_empty()))
+        };
+        let first = among_the_next(spec.first_samples());
+        let added = spec.grid.iter().flat_map(GridSpec::added);
+        Self { first, added: added.map(|(source, it)| (it.digest, among_the_next(source.samples))).collect() }
+    }
+
     /// By the ids that the samples have in a job with these settings.
     pub fn in_job(&self, spec: &JobSpec) -> Vec<SampleSet> {
         let added = || spec.grid.iter().flat_map(GridSpec::added);

@@ -10,6 +10,7 @@ use reshuffle_master::{Errand, Master};
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
+    course::names_of_job,
     kept_changes::{self, KeptChanges},
     pinning::ManifestPlace,
     reached::Reached,
@@ -40,7 +41,7 @@ impl ChangeKeeper {
             for errand in to_do {
                 let name = errand.name.as_ref();
                 let may_write = kept_changes::copy_mark_of(&paths).is_none();
-                let place = match reachable(&errand.place) {
+                let place = match reachable(&errand) {
                     Ok(place) => place,
                     Err(error) => {
                         let kept = log_once(Err(error), &mut logged);
@@ -51,6 +52,7 @@ impl ChangeKeeper {
                 let kept = files.entry(errand.place.clone()).or_insert_with(|| {
                     KeptChanges::beside(&place).of_the_job_on(&paths.manifest, errand.spec.corpus)
                 });
+                kept.remember(&errand.trail);
                 let outcome = match errand.writes && may_write {
                     true => rule_out_a_mount_point(&errand, &place, kept, &paths)
                         .and_then(|()| kept.keep(name, &errand.spec)),
@@ -88,9 +90,13 @@ impl ChangeKeeper {
 }
 
 /// Change files that are missing show nothing where the manifest is missing too.
-fn reachable(recorded: &str) -> Result<ManifestPlace> {
-    let place = ManifestPlace::recorded_as(recorded).context("it is no path or URL; give --manifest")?;
-    place.rule_out_absence().map(|()| place)
+fn reachable(errand: &Errand) -> Result<ManifestPlace> {
+    let place = ManifestPlace::recorded_as(&errand.place).context("it is no path or URL; give --manifest")?;
+    // Where links have led elsewhere, only reading the files finds out which place counts.
+    if errand.trail.is_empty() {
+        place.rule_out_absence()?;
+    }
+    Ok(place)
 }
 
 /// Fails if a change would be written at a path that lacks the job's note. The command checks that too, but its machine
@@ -106,7 +112,12 @@ fn rule_out_a_mount_point(
         return Ok(());
     }
     let (name, spec) = (errand.name.as_ref(), &errand.spec);
-    let note = Reached::of(place, name, spec);
+    let note = Reached::of(place, name, spec).along(&names_of_job(
+        place,
+        &errand.trail,
+        &paths.manifest,
+        spec.corpus,
+    )?);
     ensure!(
         note.exists()? || spec.changes_beyond(kept.look_up(name, spec)?.as_ref()).is_none(),
         "the job's earlier epochs are not noted beside {place}; mount that share on the master's machine. If it is the \

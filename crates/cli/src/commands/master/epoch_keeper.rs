@@ -7,7 +7,9 @@ use std::{
 
 use reshuffle_master::{Master, NotedRelease};
 use reshuffle_plan::Epoch;
-use reshuffle_program::{kept_changes::copy_mark_of, pinning::ManifestPlace, reached::Reached};
+use reshuffle_program::{
+    course::names_of_job, kept_changes::copy_mark_of, pinning::ManifestPlace, reached::Reached,
+};
 use reshuffle_wire::{record::Decisions, status::CorpusPaths};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
@@ -31,6 +33,8 @@ pub struct EpochKeeper {
 struct Note {
     release: Option<NotedRelease>,
     place: ManifestPlace,
+    /// The job's trail, where this master may have its manifest or view, and the digest of that.
+    course: (Vec<String>, String, [u8; 32]),
     own: Reached,
     /// The note of the job before it had a name. Its epochs count.
     former: Option<Reached>,
@@ -43,17 +47,21 @@ struct Note {
 
 impl Note {
     fn write(&self) -> anyhow::Result<()> {
-        if let ManifestPlace::Path(_) = self.place {
-            self.place.rule_out_absence()?;
+        let (trail, manifest, digest) = &self.course;
+        let names = names_of_job(&self.place, trail, manifest, *digest)?;
+        if let Some(home @ ManifestPlace::Path(_)) = names.last() {
+            home.rule_out_absence()?;
         }
-        let epoch = self.former.as_ref().map_or(Ok(0), Reached::read)?.max(self.epoch);
-        let has_any =
-            |notes: &Vec<Reached>| notes.iter().try_fold(false, |has, it| anyhow::Ok(has || it.exists()?));
+        let own = self.own.along(&names);
+        let epoch = self.former.as_ref().map_or(Ok(0), |it| it.along(&names).read())?.max(self.epoch);
+        let has_any = |notes: &Vec<Reached>| {
+            notes.iter().try_fold(false, |has, it| anyhow::Ok(has || it.along(&names).exists()?))
+        };
         if self.proofs.as_ref().map_or(Ok(true), has_any)? {
-            self.start.map_or(Ok(()), |start| self.own.note_a_start_at(start))?;
-            self.own.raise_to(epoch)
+            self.start.map_or(Ok(()), |start| own.note_a_start_at(start))?;
+            own.raise_to(epoch)
         } else {
-            self.own.away_from_home().raise_to(epoch)
+            own.away_from_home().raise_to(epoch)
         }
     }
 }
@@ -107,7 +115,8 @@ impl EpochKeeper {
         let as_found =
             master.job_as_found().map(|(name, order)| Reached::of_order(&place, name.as_ref(), *order));
         let proofs = needs_proof.then(|| as_found.into_iter().chain([own.clone()]).collect());
-        Some(Note { release, place, own, former, epoch, start: self.start, proofs })
+        let course = (job.trail.clone(), self.paths.manifest.clone(), job.spec.corpus);
+        Some(Note { release, place, course, own, former, epoch, start: self.start, proofs })
     }
 }
 

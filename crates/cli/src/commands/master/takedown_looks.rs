@@ -13,7 +13,8 @@ use reshuffle_master::{Look, LookFailure, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, TakenDrops};
 use reshuffle_program::{
-    departure::{Move, failure_of},
+    departure::{Move, carry_the_highest_epoch, failure_of},
+    namesakes::Namesakes,
     pinning::ManifestPlace,
     takedowns::Takedowns,
 };
@@ -32,6 +33,7 @@ pub struct TakedownLooks {
 struct Shared {
     own_manifest: String,
     moving: Move,
+    namesakes: Namesakes,
     wake: Box<dyn Fn() + Send + Sync>,
     /// What the last look has read, unless another has taken that up.
     idle: Mutex<Option<Reading>>,
@@ -50,7 +52,14 @@ impl TakedownLooks {
     /// `own_manifest` is where this master may have the job's manifest or view. `wake` is called after each look.
     pub fn new(own_manifest: String, moving: Move, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let (idle, search, (report, reports)) = (Mutex::default(), Mutex::default(), mpsc::channel());
-        let shared = Arc::new(Shared { own_manifest, moving, wake: Box::new(wake), idle, search });
+        let shared = Arc::new(Shared {
+            own_manifest,
+            moving,
+            namesakes: Namesakes::default(),
+            wake: Box::new(wake),
+            idle,
+            search,
+        });
         Self { shared, began: (Instant::now(), uptime()), report, reports }
     }
 
@@ -82,11 +91,17 @@ impl Shared {
         let place = look.place.as_ref().map(parse).transpose()?;
         let home = look.leaves.as_ref().map(|it| parse(&it.home)).transpose()?;
         home.iter().try_for_each(|home| self.moving.check_the_line(home, place.as_ref()))?;
-        let drops = place.as_ref().map(|place| self.read(place, look)).transpose()?.unwrap_or_default();
+        let begin = |(place, job)| self.namesakes.begin_a_look(place, &look.trail, &self.own_manifest, job);
+        let running = look.running.take().filter(|_| home.is_none());
+        let of_namesakes = place.as_ref().zip(running).map(begin);
+        let mut drops = place.as_ref().map(|place| self.read(place, look)).transpose()?.unwrap_or_default();
         if let Some((home, job)) = home.as_ref().zip(look.leaves.as_ref()) {
             let drops_of = |former: &Takedowns| self.drops(former, place.as_ref().unwrap_or(home), look);
             self.moving.check_nothing_stays(home, place.as_ref(), job, &drops, drops_of)?;
+            let place = place.as_ref().filter(|_| !self.moving.is_from_a_silent_place());
+            place.into_iter().try_for_each(|place| carry_the_highest_epoch(home, place, job))?;
         }
+        drops.take_in(of_namesakes.map(|it| it()).unwrap_or_default());
         Ok(drops)
     }
 
@@ -100,11 +115,12 @@ impl Shared {
         });
         let Reading { takedowns, drops: known, .. } = &mut reading;
         look.original = Some(takedowns.manifest().to_string());
-        let outcome = takedowns.catch_up().map_err(|error| failure_of(&error)).and_then(|()| {
-            let same = known.take().filter(|it| it.0 == takedowns.version());
-            let drops = same.map_or_else(|| self.drops(takedowns, place, look), |it| Ok(it.1))?;
-            Ok(known.insert((takedowns.version(), drops)).1.clone())
-        });
+        let outcome =
+            takedowns.catch_up_along(&mut look.trail).map_err(|error| failure_of(&error)).and_then(|()| {
+                let same = known.take().filter(|it| it.0 == takedowns.version());
+                let drops = same.map_or_else(|| self.drops(takedowns, place, look), |it| Ok(it.1))?;
+                Ok(known.insert((takedowns.version(), drops)).1.clone())
+            });
         // A look that failed beside a long search must not displace what that has found.
         if reading.drops.is_some() || locked(&self.idle).is_none() {
             *locked(&self.idle) = Some(reading);

@@ -80,6 +80,7 @@ impl HttpService for LoneRequests<HttpClient> {
 
 impl LoneRequests<HttpClient> {
     /// An answer with an age says nothing of the present. A cache that ignores `no-cache` may still tell queries apart.
+    /// Some give no age, so a web server is never taken at its first word that a file is missing.
     async fn past_caches(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let began = Instant::now();
         // A cache may count the time that the store took to answer, and round it up.
@@ -89,12 +90,16 @@ impl LoneRequests<HttpClient> {
         };
         request.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
         let mut reply = self.0.execute(request.clone()).await?;
-        if is_stored(&reply)
+        if (is_stored(&reply) || reply.status() == StatusCode::NOT_FOUND)
             && self.1.is_web()
             && let Ok(unique) = format!("{}?{:x}", request.uri(), unique_number()).parse()
         {
             *request.uri_mut() = unique;
-            reply = self.0.execute(request).await?;
+            let second = self.0.execute(request).await?;
+            // A server may take no queries.
+            if is_stored(&reply) || !matches!(second.status().as_u16(), 400 | 401 | 403) {
+                reply = second;
+            }
         }
         if is_stored(&reply) && matches!(reply.status().as_u16(), 403 | 404) {
             *reply.status_mut() = StatusCode::from_u16(ABSENT_FROM_A_CACHE).expect("it is a status");
