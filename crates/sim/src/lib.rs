@@ -24,6 +24,7 @@ mod faults;
 mod forgery;
 mod forks;
 pub mod fuzz;
+mod halves;
 mod impostor;
 mod inject;
 mod judge;
@@ -49,6 +50,7 @@ mod replaced;
 mod run;
 mod scenario;
 mod shards;
+mod slow_relays;
 mod split;
 mod takedowns;
 mod trace;
@@ -58,6 +60,7 @@ mod world;
 
 pub use self::{
     faults::Fault,
+    halves::FIRST_HALVES_SEED,
     mixes::FIRST_MIXES_SEED,
     readers::{
         FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED, FIRST_MIXTURE_SEED, FIRST_READERS_SEED,
@@ -69,8 +72,8 @@ pub use self::{
         FIRST_FORGERY_SEED, FIRST_LARGE_BURSTS_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,
         FIRST_MULTICAST_SEED, FIRST_OPEN_EVICTION_SEED, FIRST_OPERATOR_SEED, FIRST_PEERS_SEED,
         FIRST_REFILL_SEED, FIRST_REGROUPING_SEED, FIRST_REPLACEMENT_SEED, FIRST_SLOW_OWNER_SEED,
-        FIRST_SLOW_SENDER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED, FIRST_UPGRADE_SEED,
-        FIRST_VALIDATION_SEED,
+        FIRST_SLOW_RELAY_SEED, FIRST_SLOW_SENDER_SEED, FIRST_STALL_SEED, FIRST_UNHEARD_RELEASE_SEED,
+        FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED,
     },
     shards::FIRST_FILE_ORDER_SEED,
     takedowns::FIRST_TAKEDOWNS_SEED,

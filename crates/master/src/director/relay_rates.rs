@@ -1,7 +1,6 @@
-//! Dividing the cap among the relays. One that cannot pass on all of its share would leave that much of the
-//! link idle, so it yields some to the others, and wins it back while it keeps up, slowly at first. One that no sender reaches
-//! yields at once, and has its share back as soon as one does, since that says nothing of its speed. Under multicast the
-//! senders take the relays' place, and the same holds for one that has been given no segments.
+//! Dividing the cap among the senders, where they stand in for relays. One that cannot use all of its share would leave that
+//! much of the link idle, so it yields some to the others, and wins it back while it keeps up, slowly at first. One that has
+//! been given no segments yields at once, and has its share back as soon as it has some, since that says nothing of its speed.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,7 +14,6 @@ const HAS_RECOVERED_AFTER_WEIGHINGS: u32 = 12;
 const WHEN_RECOVERED: f64 = 1.08;
 /// Repairs and fetches cannot go round a slow relay, so it must keep something.
 const LEAST_WEIGHT: f64 = 0.125;
-/// A relay says twice in each weighing that it has no sender.
 const UNFED_FOR_WEIGHINGS: u32 = 3;
 
 #[derive(Default)]
@@ -24,9 +22,6 @@ pub struct RelayRates {
     /// The relays that have left, but whose shares are not yet free.
     held_until: BTreeMap<LinkId, Time>,
     weigh_at: Time,
-    /// The stream is all dealt, and its rest waits at the relays or soon will. That cannot go through another relay, so a
-    /// cut share would only delay it. Shares are equal meanwhile. See `journal/at-the-full-rate.md`.
-    pub is_draining: bool,
 }
 
 struct Weight {
@@ -35,7 +30,7 @@ struct Weight {
     /// Since the last weighing.
     was_hindered: bool,
     unhindered_for: u32,
-    /// For so many more weighings it is taken to have no sender.
+    /// For so many more weighings it is taken to have no segments.
     unfed_for: u32,
 }
 
@@ -107,7 +102,6 @@ impl RelayRates {
     pub fn of(&self, relay: LinkId, cap: u64) -> u64 {
         let weight = |claim: &Weight| match claim.unfed_for {
             1.. => LEAST_WEIGHT,
-            0 if self.is_draining => 1.0,
             0 => claim.weight,
         };
         let parts = |claim| (weight(claim) * 1024.0) as u128;
@@ -177,18 +171,6 @@ mod tests {
         carried(&mut shares, [0, 2000, 2000, 2000]);
         shares.level();
         assert_eq!(shares.of(LinkId(0), CAP), 1000);
-    }
-
-    #[test]
-    fn a_slow_relay_has_an_equal_share_while_the_streams_rest_drains() {
-        let mut shares = RelayRates::default();
-        (0..4).for_each(|relay| shares.join(LinkId(relay)));
-        carried(&mut shares, [0, 2000, 2000, 2000]);
-        let given = [true, false].map(|is_draining| {
-            shares.is_draining = is_draining;
-            shares.of(LinkId(0), CAP)
-        });
-        assert_eq!(given, [1000, 160]);
     }
 
     #[test]
