@@ -99,6 +99,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Tiles](tiles.md)
 - [Runs of short samples](runs-of-short-samples.md)
 - [Three figures that were worse than 0.4.0's](three-steps-back.md): freed memory, a restart, and shrinks at a hand-over
+- [A cold jump between peers](a-cold-jump.md): the jump is faster than in 0.4.0, and a shrink delays the hand-over
 - [Lanes and read-ahead for coded workers](coded-workers-on-cold-disks.md): both built, and neither kept
 
 ## Trainers' idle time

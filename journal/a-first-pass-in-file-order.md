@@ -66,7 +66,7 @@ So a holder of one very large mirror sends all of it. The simulation found that 
 **A slow sender is given 2 s after another has become idle.** Without that wait, a throttle that happened to hit one sender cost it its work, and the store 7 to 10% of a pass of 300 MB.
 
 **The last 96 MiB of ranges are kept in memory.** A new master makes senders drop all that they have read ahead, which cost 0.32 of a pass of 300 MB. Keeping only finished reads still cost up to 0.06, so a new batch also joins a read that is under way.
-With twelve such jobs on eight cores, 1 in 24 still reads 1.06 passes, at 0.5.0 and since. Probably the new master gives a range that one sender has in memory to another, since no offer names those; that was not traced. It is listed as open.
+A sender's offer names those ranges, or [a new master may give them to another](bugs/corpus/a-new-master-had-ranges-read-again.md).
 
 **A bad sample does not have its range read again.** Where senders skip what they cannot read, each skipped sample did that, and nine changed objects cost 0.7 of a pass.
 

@@ -25,3 +25,27 @@ So a report that does not ask is ready once the slice is whole, verified and dur
 | read only after the request | Trainers wait for a whole pass, unless they are far quicker than the stream |
 | stretch the pass over the epoch, with one read always under way | Not built. The clock would stand still throughout, which empties the promise |
 | begin early, and pause whenever the pass is ahead | Not built. Pauses age the first hashes, and two seconds of reading expire for each second of pause |
+
+## On real disks
+
+Six workers had slices of 60 MB in samples of 500 KB, wrote past the page cache, and ran on a busy machine. Delivery took 18.5 s. Figures are the bytes that a worker process had the device read, in slices, in the second epoch of one run.
+
+| trainers take | cache | before | now | waited before, and now, s |
+|---|---|---|---|---|
+| 5 s, `ring` | half a slice | 2.35 | 1.32 | 13.7, 13.8 |
+| 15 s, `ring` | half a slice | 2.99 | 1.22 | 3.8, 4.1; not side by side |
+| 15 s, `grid` | half a slice | 3.01 | 1.24 | 3.7, 4.2; not side by side |
+| 25 s, `ring` | half a slice | 2.10 | 1.26 | 0.06, 0.06 |
+| 15 s, `ring` | no limit | 2.80 | 1.03 | 3.73, 3.67 |
+| 18 s, `grid` | no limit | 2.83 | 1.07 | 0.63, 0.64 |
+| 12 s, three rounds | no limit | 1.69 | 1.08 | 7.9, 7.9 |
+| 12 s, `peers`, which also reads to serve | no limit | 1.85 | 1.62 | 0.06, 0.05 |
+| an early start, while the first slice arrives for 107 s | no limit | 18.2 | 1.24 | |
+
+The last row was a waste of its own: trainers that wait for the stream have little unread, so their request seemed near, and the slice that they were reading was renewed over and over. A slice that is filling is now read back once.
+One later epoch of the fifth row read 1.80. I take that for one slow pass on the shared disk, after which the next begins early, but did not trace it.
+
+**The floor is 2.3 slices, and not 2.** Beside the trainer's slice, a worker reads back about 0.8 of one, since the rest arrives after the request or just before it. Decoding reads about 0.45 more unless the cache has it.
+That split is by difference, from runs with and without a limit on the cache. Side information is no part of the coming slice, so reading it checks nothing. With slices of 6 GB that makes 13.5 to 14 GB.
+
+**The 25 GB of the first slice** fit the second row: four slices in all, once trainers take 15 s or more. The early pass and the renewals then compete with them for the disk. Why they were slow in just that epoch did not show here, where they read 0.97 to 0.99 of a slice in the first epoch as in any other.

@@ -172,6 +172,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A maintenance page ended a launch, and other small finds in stores](corpus/a-maintenance-page-ended-a-launch.md)
 - [A master waited for ever for a store at a mistyped address](corpus/a-mistyped-store-was-waited-for.md)
 - [A new job with `--manifest` trained on the old bytes of a changed file](corpus/a-new-job-trained-on-old-bytes.md)
+- [A new master had ranges read again](corpus/a-new-master-had-ranges-read-again.md)
 - [A tar shard with ACLs was called damaged](corpus/a-newline-in-a-pax-value.md)
 - [A page that was no listing ended the corpus](corpus/a-page-that-was-no-listing.md)
 - [A table's deleted rows came back under narrow keys](corpus/a-table-under-narrow-keys.md)
