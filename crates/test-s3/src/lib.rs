@@ -10,7 +10,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -94,6 +94,8 @@ pub struct S3Server {
 struct Front {
     root: PathBuf,
     service: S3Service,
+    /// Held while a request takes its fault, so that two never share a hang.
+    taking_a_fault: Mutex<()>,
     requests: AtomicU64,
     failures: AtomicU64,
     in_flight: AtomicU64,
@@ -136,6 +138,7 @@ impl S3Server {
         let front = Arc::new(Front {
             root: root.into(),
             service: service.build(),
+            taking_a_fault: Mutex::default(),
             requests: 0.into(),
             failures: 0.into(),
             in_flight: 0.into(),
@@ -189,7 +192,7 @@ impl Front {
         let _in_flight = InFlight(&self.in_flight);
         self.most_in_flight.fetch_max(self.in_flight.fetch_add(1, Ordering::Relaxed) + 1, Ordering::Relaxed);
         let is_read = request.headers().contains_key(RANGE);
-        match Fault::current(&self.root) {
+        match self.take_a_fault() {
             Fault::None => self.pass(request, true).await,
             Fault::Unconditional => self.pass(request, false).await,
             Fault::Flaky => self.flake(request, turn).await,
@@ -209,15 +212,18 @@ impl Front {
             }
             Fault::Down => Ok(refuse(StatusCode::SERVICE_UNAVAILABLE, "SlowDown", "")),
             Fault::Revoked => Ok(refuse(StatusCode::FORBIDDEN, "InvalidAccessKeyId", ACCESS_KEY)),
-            Fault::HangTwice => {
-                Fault::HangOnce.set(&self.root);
-                std::future::pending().await
-            }
-            Fault::HangOnce => {
-                Fault::None.set(&self.root);
-                std::future::pending().await
-            }
+            Fault::HangOnce | Fault::HangTwice => std::future::pending().await,
         }
+    }
+
+    fn take_a_fault(&self) -> Fault {
+        let (_guard, fault) = (self.taking_a_fault.lock().unwrap(), Fault::current(&self.root));
+        match fault {
+            Fault::HangTwice => Fault::HangOnce.set(&self.root),
+            Fault::HangOnce => Fault::None.set(&self.root),
+            _ => {}
+        }
+        fault
     }
 
     async fn flake(&self, request: Request<Incoming>, turn: u64) -> io::Result<Reply> {

@@ -14,6 +14,8 @@
 
 **`test_a_former_head_that_lacks_an_additions_manifest_leaves_the_corpus_to_another`** saw a machine's sender and worker, and not its master. Our first guess was that the master had yet to start, but `run` starts it before those. The rig told nodes by `/proc/PID/cmdline`, which is empty in the second half of an `exec`, when the parent has already gone on. Under load it was empty just after 6 of 300 starts. The rig now waits that out, for every test that lists a machine's nodes.
 
+**`a_late_request_is_overtaken_once_it_is_known_what_is_usual`** hung in one of 19 runs. It needs two repeats, and its first 100 requests paid for three. Under load, the last 36 of those could be late themselves, and spend them. It now makes the 64 that tell what is usual, of which none can be late. Its store could also give one hang to two requests, and so hang three, which a lock prevents.
+
 **All tests of a pytest worker shared one cache.** A test that passes gives its `tmp_path` up, so the next may get the same path, and found its manifests. Each now has its own.
 
 ## Not explained

@@ -129,7 +129,8 @@ fn a_late_request_is_overtaken_once_it_is_known_what_is_usual() {
     in_s3_with(&[("AWS_READ_TIMEOUT", "1h")], |corpus| {
         corpus.put("a", "x");
         let (opened, _) = corpus.open("a");
-        read_ahead(&*opened, &[0; 100]);
+        // These pay for two repeats. Only the last answer tells what is usual, so none of them is late, and uses one up.
+        read_ahead(&*opened, &[0; 64]);
         corpus.fault(Fault::HangTwice);
         assert_eq!(read_ahead(&*opened, &[0]).pop().unwrap().unwrap(), b"x");
     });
