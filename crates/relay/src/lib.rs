@@ -223,6 +223,7 @@ impl Relay {
     ) -> Result<(), Malformed> {
         match message {
             ToRelay::DiskIsBusy => self.workers.note_busy_disk(now, link),
+            ToRelay::AwaitsItsTurn => self.workers.note_wait_for_its_turn(now, link),
             ToRelay::Consumed { bytes } => {
                 self.workers.consumed(now, link, bytes);
                 self.workers.recheck_if_cheap();

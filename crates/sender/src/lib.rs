@@ -268,7 +268,7 @@ impl Sender {
                 (self.on_demand)(demand::before_a_goal(&spec, self.has_peers));
                 self.spec = Some(*spec);
                 self.repairs.configure(&link);
-                self.is_lossless = link.loss.rate == 0.0 && link.loss.by_worker.is_empty();
+                self.is_lossless = link.loss.is_none();
                 self.stream.abandon();
             }
             Order::OtherCorpus { corpus, line, paths } => {

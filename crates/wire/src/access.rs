@@ -164,6 +164,7 @@ fn needed_at_relay(message: &ToRelay) -> Permission {
         ToRelay::Hello { caller: Caller::Worker { .. }, .. }
         | ToRelay::Consumed { .. }
         | ToRelay::DiskIsBusy
+        | ToRelay::AwaitsItsTurn
         | ToRelay::Probe { .. }
         | ToRelay::Repair(_)
         | ToRelay::CheckLabels { .. }

@@ -282,6 +282,9 @@ pub struct WorkerReport {
     /// A trainer is waiting, and would like to be told for whom.
     pub has_waiting_trainer: bool,
     pub progress: Option<GoalProgress>,
+    /// Present if the stream that the link [runs on](Order::RunOn) into may be sent for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub run_on: Option<RunOnProgress>,
     /// Changes when the store is wiped. Zero until the store is open.
     pub store_identity: u64,
     pub disk_used_bytes: u64,
@@ -405,6 +408,15 @@ pub struct GoalProgress {
     /// Of a stream in reading order: the segment that a read waits for, or that trainers will read first.
     #[serde(default)]
     pub awaited_segment: Option<u32>,
+}
+
+/// How a worker stands to the stream after the goal's. `goal` is the id of that stream.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RunOnProgress {
+    /// It lacks nothing of the goal's stream but what relays hold for it, and leaves the next there until it has turned.
+    Behind { goal: GoalId },
+    /// It has told its needs for that stream, and has room for the segments before this one.
+    Turned { goal: GoalId, segment_limit: u32 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -562,6 +574,9 @@ pub enum Order {
     /// To a sender: the workers' disks are empty, so any goal will need all of the corpus. Until one comes, it may copy its
     /// share from a store.
     CopyAhead,
+    /// To a worker: the stream for `goal` is over, and the step to the epoch after it will not wait for the release.
+    /// It has the id `next`, and keeps that once the release makes it the goal.
+    RunOn { goal: GoalId, next: GoalId },
 }
 
 /// The job's record and goal, as a worker is told them.

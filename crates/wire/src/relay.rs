@@ -70,6 +70,10 @@ pub enum ToRelay {
 
     /// From a worker: a read now waits for this `Fetch`, so it has become urgent.
     Hurry { number: u64 },
+
+    /// From a worker, a few times a second while it has yet to turn to the stream that the link has run on into. That
+    /// stream is in no hurry, so it pauses rather than overflow this worker's queue.
+    AwaitsItsTurn,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

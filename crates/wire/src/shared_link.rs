@@ -49,6 +49,12 @@ pub struct Loss {
     pub by_worker: Vec<(String, f64)>,
 }
 
+impl Loss {
+    pub fn is_none(&self) -> bool {
+        self.rate == 0.0 && self.by_worker.is_empty()
+    }
+}
+
 /// A relay's count of the bytes that led up to one release.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {

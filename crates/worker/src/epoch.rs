@@ -6,6 +6,8 @@
 //! Trainers can take a request back without the master hearing of it in time. So a release takes no slice away from
 //! them: they keep the one [`InHand`] until all have asked for another. After a restart they say which that is.
 
+mod ahead;
+
 use std::{collections::BTreeSet, mem, sync::Arc};
 
 use reshuffle_node::{Memory, Time};
@@ -20,6 +22,8 @@ use reshuffle_wire::{
 };
 use twox_hash::XxHash3_64;
 
+use self::ahead::Ahead;
+pub use self::ahead::ReadySlice;
 use super::{
     cache::{DiskPlanInput, Readable, SampleCache, lacking_spare_bytes},
     heritage::Heritage,
@@ -57,6 +61,8 @@ pub struct EpochState {
     is_directed: bool,
     /// What the cache is, or is about to be, planned for.
     target: Option<Target>,
+    /// Present if it is planned beyond that already.
+    ahead: Option<Ahead>,
     phase: Phase,
     /// Since the plan that the cache follows.
     has_new_release: bool,
@@ -140,6 +146,7 @@ impl EpochState {
             is_directed: false,
 
             target: None,
+            ahead: None,
             phase: Phase::InEffect,
             has_new_release: false,
             planner: Some(Planner::default()),
@@ -474,17 +481,32 @@ impl EpochState {
         }
         tracing::debug!(goal = ?target.goal, is_new_release, members = target.members.count(), "a new target");
         self.has_new_release |= is_new_release && target.release.is_some();
+        let foreseen = self.ahead.take_if(|ahead| ahead.target == target && !must_plan_anew);
+        self.turn_back();
         if is_new_slice {
             self.slice = Slice::Unplanned(lease);
         }
+        if let Some(ahead) = foreseen {
+            self.catch_up_with(ahead, lease);
         // With no goal and no release there is nothing to go by yet, and all that is held is kept.
-        if target.goal.is_some() || target.release.is_some() || has_split {
-            self.phase = match self.phase {
-                Phase::Planning { .. } => Phase::Planning { is_outdated: true },
-                _ => Phase::Due,
-            };
+        } else if target.goal.is_some() || target.release.is_some() || has_split {
+            self.plan_anew();
         }
         self.target = Some(target);
+    }
+
+    fn plan_anew(&mut self) {
+        self.phase = match self.phase {
+            Phase::Planning { .. } => Phase::Planning { is_outdated: true },
+            _ => Phase::Due,
+        };
+    }
+
+    /// Has the cache heed a release that has called for no new plan.
+    pub fn follow_a_foreseen_release(&mut self, now: Time, cache: &mut SampleCache) {
+        if mem::take(&mut self.has_new_release) {
+            cache.pipeline.checks.distrust_hashes(now);
+        }
     }
 
     /// For a restarted worker: works a long slice of the last release out while the store opens. Trainers then get it
@@ -531,7 +553,8 @@ impl EpochState {
         cache: &SampleCache,
         pool: &mut dyn DiskPool,
     ) {
-        let (Phase::Due, Some(target)) = (&self.phase, &self.target) else { return };
+        let target = self.ahead.as_ref().map(|ahead| &ahead.target).or(self.target.as_ref());
+        let (Phase::Due, Some(target)) = (&self.phase, target) else { return };
         let Some(planner) = self.planner.take() else { return };
         pool.submit(Task::Plan(Box::new(PlanTask {
             spec: target.spec.clone(),
@@ -549,7 +572,7 @@ impl EpochState {
             earlier_deals: self.earlier_deals.clone(),
             reads_at_random: reads_at_random && self.released().is_some(),
             target: target.clone(),
-            released: self.released().cloned(),
+            released: self.ahead.as_ref().map(|ahead| &ahead.slice).or(self.released()).cloned(),
             foreseen: self.foresight.found.take(),
             planner,
         })));
@@ -578,13 +601,9 @@ impl EpochState {
 
     /// Turns the cache to the new plan, once there is one and the cache has drained.
     pub fn apply_plan(&mut self, now: Time, cache: &mut SampleCache) {
-        // Sizes are known only roughly until samples arrive, so a slice may prove too big late.
         if self.is_in_effect()
-            && let Some(line) = cache
-                .plan()
-                .oversized_slice()
-                .and_then(|bytes| self.disk_shortfall(bytes))
-                .or_else(|| self.index_shortfall(cache))
+            && !self.is_ahead()
+            && let Some(line) = self.late_shortfall(cache)
         {
             let released = self.released().cloned();
             self.phase = Phase::Draining(Box::new(EpochPlan {
@@ -606,6 +625,12 @@ impl EpochState {
         }
     }
 
+    /// Sizes are known only roughly until samples arrive, so a slice may prove too big late.
+    fn late_shortfall(&self, cache: &SampleCache) -> Option<String> {
+        let oversized = cache.plan().oversized_slice().and_then(|bytes| self.disk_shortfall(bytes));
+        oversized.or_else(|| self.index_shortfall(cache))
+    }
+
     fn turn_cache(&mut self, now: Time, plan: EpochPlan, cache: &mut SampleCache) {
         // Blocks that wait may have come before the ids of added samples went to others.
         if cache.policy.follow_the_additions(&self.spec) {
@@ -619,7 +644,7 @@ impl EpochState {
             Some(begun) => training_order[..begun.all_before].to_vec(),
             None => plan.released.iter().flat_map(SlicePlan::ascending).collect(),
         };
-        let is_new_slice = matches!(self.slice, Slice::Unplanned(_));
+        let is_new_slice = matches!(self.slice, Slice::Unplanned(_)) || self.is_ahead();
         if let Slice::Unplanned(lease) = self.slice {
             let known = lease.zip(plan.released.clone()).map(|(lease, plan)| Slice::Known { lease, plan });
             self.slice = known.unwrap_or(Slice::None);
@@ -627,7 +652,10 @@ impl EpochState {
         let least_size =
             |sample: SampleId| cache.plan().size_of(sample).unwrap_or_else(|| cache.sizes().bounds(sample).0);
         self.validation = plan.validation;
-        self.coming_slice = plan.coming;
+        match &mut self.ahead {
+            Some(ahead) => (ahead.has_turned, ahead.next_slice) = (true, plan.coming),
+            None => self.coming_slice = plan.coming,
+        }
         (self.foresight.due, self.foresight.found) = (plan.foresee, None);
         let validation =
             BTreeSet::from_iter(self.validation.iter().flat_map(|part| part.samples.iter().copied()));
@@ -657,7 +685,7 @@ impl EpochState {
         if has_rounds {
             outgoing_bytes = 0;
         } else if !is_filling {
-            self.outgoing = (self.job.serial(), outgoing_bytes);
+            self.outgoing = (self.job.serial() + u64::from(self.is_ahead()), outgoing_bytes);
         } else if self.exchange.is_some() && self.outgoing.0 + 1 == self.job.serial() {
             // The slice before an early release is still owed to its next owners, and keeps its room.
             outgoing_bytes = outgoing_bytes.max(self.outgoing.1);

@@ -3,6 +3,7 @@
 
 mod advance;
 mod report;
+mod run_on;
 mod turning;
 
 use std::{mem, time::Duration};
@@ -27,7 +28,7 @@ use reshuffle_wire::{
     record::{HolderSummary, Seat, seat_of},
 };
 
-use self::turning::Event;
+use self::{run_on::RunOn, turning::Event};
 use super::{
     cache::Demands,
     config::WorkerConfig,
@@ -80,6 +81,7 @@ pub struct Worker {
     receiver: Receiver,
     server: PeerServer,
     needs: NeedsReporter,
+    run_on: RunOn,
     trainers: TrainerSessions,
     validation: ValidationSessions,
     /// What the parts last asked of the cache.
@@ -143,6 +145,7 @@ impl Worker {
             receiver: Receiver::new(),
             server: PeerServer::new(),
             needs: NeedsReporter::default(),
+            run_on: RunOn::default(),
             validation: ValidationSessions::new(name.clone(), &config.trainer_files),
             trainers: TrainerSessions::new(name.clone(), config.trainer_files, config.age_of, discards),
             demands: Demands::default(),
@@ -175,7 +178,15 @@ impl Worker {
             Order::Ballot(ToHolder::RollCall) => self.master.send(&ToMaster::Vote(FromHolder::Present), out),
             Order::Ballot(request) => self.take_part_in_ballot(now, request, out),
             Order::Direct(directive) => self.take_directive(now, *directive, out),
-            Order::StreamOver { goal } if self.goal_id() == Some(goal) => self.receiver.end_is_announced(),
+            Order::StreamOver { goal } if self.goal_id() == Some(goal) => {
+                self.run_on.is_stream_over = true;
+                if !self.is_ahead() {
+                    self.receiver.end_is_announced();
+                }
+            }
+            Order::RunOn { goal, next } if self.goal_id() == Some(goal) => {
+                self.expect_the_next_stream(now, next)
+            }
             Order::FetchTheRest { goal } if self.goal_id() == Some(goal) => self.receiver.fetch_the_rest(),
             Order::Crossed { goal, segments } if self.goal_id() == Some(goal) => {
                 self.receiver.gaps.segments_have_crossed(segments)
@@ -200,6 +211,7 @@ impl Worker {
             state.goal = None;
         }
         self.needs.restart(now, None);
+        self.run_on = RunOn::default();
         self.checkpoint_sent = None;
         self.trainers.record_check.note_new_master();
         // Let the last master's stream arrive first, or this one would be asked to send it again.
@@ -256,8 +268,12 @@ impl Worker {
         // Trainers that went back to their old slice may have evicted what the stream had brought. If so, plan
         // anew even for the same goal, so that those samples are wanted again.
         let was_set_back = self.storage.cache().is_some_and(|cache| cache.plan().was_set_back());
-        let was_member = state.is_member();
+        let (was_member, was_ahead) = (state.is_member(), state.is_ahead());
         state.take_directive(record, &directive, was_set_back);
+        let was_foreseen = was_ahead && !state.is_ahead() && state.is_in_effect();
+        if let Some(cache) = self.storage.cache_mut().filter(|_| was_foreseen) {
+            state.follow_a_foreseen_release(now, cache);
+        }
         if was_member && !state.is_member() {
             self.receiver.upstream.abandon_repairs(now, out);
         }
@@ -274,8 +290,11 @@ impl Worker {
             let bytes = mem::take(&mut self.receiver.peers.received_bytes);
             self.receiver.peers.last_received_bytes = (bytes > 0).then_some((open_serial, bytes));
         }
-        self.receiver.expect_stream();
-        self.needs.restart(now, state.goal_to_report_on());
+        let (next, goal) = (mem::take(&mut self.run_on).next, state.goal_to_report_on());
+        if !was_foreseen || next != goal {
+            self.receiver.expect_stream();
+            self.needs.restart(now, goal);
+        }
         self.waiting_for.clear();
     }
 
@@ -460,7 +479,9 @@ impl Machine for Worker {
     /// A disk that is slower than the stream holds back those who send it samples, and nobody else.
     fn reads_from(&self, link: LinkId) -> bool {
         let is_full = self.storage.cache().is_some_and(|cache| cache.pipeline.is_full());
-        self.turning.is_none() && !(is_full && self.receiver.can_hold_back(link))
+        self.turning.is_none()
+            && !(is_full && self.receiver.can_hold_back(link))
+            && !self.receiver.upstream.holds(link)
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
@@ -490,6 +511,7 @@ impl Machine for Worker {
             self.trainers.count_read_wait(now, state);
         }
         self.report(now, out);
+        let parts_due = self.turn_ahead_if_due(now).then_some(now).or(parts_due);
         self.reassure_trainers(now, out);
         self.begin_turning_if_due(now);
         master_due.min(parts_due.unwrap_or(Time::MAX)).min(now + TICK)

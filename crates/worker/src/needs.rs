@@ -75,6 +75,14 @@ impl NeedsReporter {
         }
     }
 
+    /// Tells the master that the goal's stream has nothing for this worker, unless its needs have been told.
+    pub fn want_nothing(&mut self) {
+        if let Phase::AwaitingRelays { goal, .. } | Phase::AwaitingDisk { goal, .. } = self.phase {
+            self.phase = Phase::Sent { goal, verified_until: SEGMENTS, update_at: Time::ZERO };
+            self.unsent.push(goal, Arc::new(Needs::NOTHING));
+        }
+    }
+
     pub fn page_was_taken(&mut self) {
         self.unsent.page_was_taken();
     }

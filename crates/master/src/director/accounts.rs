@@ -36,7 +36,8 @@ impl Accounts {
     ) -> bool {
         let mut was_missing = false;
         for (serial, tally) in tallies {
-            if serial == open_serial {
+            // The link may have run on into the stream after the open one.
+            if (open_serial..=open_serial + 1).contains(&serial) {
                 let is_first = self.keep(serial, relay, tally);
                 if let Some(inherited) = self.inherited.as_mut().filter(|it| is_first && it.serial == serial)
                 {
@@ -94,7 +95,7 @@ impl Accounts {
         self.closed_peer_bytes = std::mem::take(&mut self.peer_bytes);
         figures.peer_bytes = self.closed_peer_bytes.values().copied().fold(0, u64::saturating_add);
         figures.set_tally(self.total(figures.serial));
-        self.tallies.retain(|&(serial, _), _| serial == figures.serial);
+        self.tallies.retain(|&(serial, _), _| serial >= figures.serial);
     }
 }
 

@@ -21,6 +21,11 @@ impl Director {
         (delivery.roster_version == self.state.roster.version).then_some(delivery.goal)
     }
 
+    /// The work that senders do: the goal's, or the next stream if the link has run on.
+    pub(super) fn sending(&self) -> Option<&Delivery> {
+        self.goal().and(self.delivery.as_ref()).map(Delivery::sending)
+    }
+
     /// The work for the release that bytes count towards, under whichever roster.
     pub(super) fn under_way(&self) -> Option<&Delivery> {
         self.delivery.as_ref().filter(|delivery| delivery.serial == self.state.open_serial())
@@ -142,6 +147,8 @@ impl Director {
         if is_early {
             self.begin_filling(goal_was);
             self.state.leg = next_leg.or(leg_was).filter(|_| is_the_goal);
+        } else if is_the_goal {
+            self.take_up_the_run_on();
         }
 
         self.is_log_to_be_saved = true;
@@ -212,22 +219,22 @@ impl Director {
         if goal.is_some_and(|goal| goal.early_start == Some(EarlyStart::Asked)) {
             self.relay_rates.level();
         }
-        self.delivery = goal.map(|goal| {
-            let relays = if self.log.link.uses_relays() { self.relays.len() } else { 0 };
-            let segments = match goal {
-                Goal { by_files: Some(_), .. } => SegmentScheduler::by_files(self.spec().sizes.bytes()),
-                Goal { early_start: Some(_), .. } if !self.has_rounds() => self.scheduler_in_reading_order(),
-                Goal { stream, .. } if self.spec().schedule().is_some() && stream != Stream::Everything => {
-                    SegmentScheduler::new(self.spec().epoch_bytes(), relays)
-                }
-                Goal { stream: Stream::Step, .. } => {
-                    SegmentScheduler::new(self.spec().sizes.bytes() / 4, relays)
-                }
-                _ => SegmentScheduler::new(self.spec().sizes.bytes(), relays),
-            };
-            Delivery::new(goal, next_leg, state, segments, repeats)
-        });
+        self.delivery =
+            goal.map(|goal| Delivery::new(goal, next_leg, state, self.scheduler_for(goal), repeats));
         self.update_senders_and_relays(out);
+    }
+
+    pub(super) fn scheduler_for(&self, goal: Goal) -> SegmentScheduler {
+        let relays = if self.log.link.uses_relays() { self.relays.len() } else { 0 };
+        match goal {
+            Goal { by_files: Some(_), .. } => SegmentScheduler::by_files(self.spec().sizes.bytes()),
+            Goal { early_start: Some(_), .. } if !self.has_rounds() => self.scheduler_in_reading_order(),
+            Goal { stream, .. } if self.spec().schedule().is_some() && stream != Stream::Everything => {
+                SegmentScheduler::new(self.spec().epoch_bytes(), relays)
+            }
+            Goal { stream: Stream::Step, .. } => SegmentScheduler::new(self.spec().sizes.bytes() / 4, relays),
+            _ => SegmentScheduler::new(self.spec().sizes.bytes(), relays),
+        }
     }
 
     /// What the link should work towards.

@@ -107,6 +107,7 @@ pub struct Told {
     pub directive: Option<DirectiveKey>,
     pub stream_over: Option<GoalId>,
     pub fetch_the_rest: Option<GoalId>,
+    pub run_on: Option<GoalId>,
     /// The last segments that the worker was told have crossed the link.
     pub crossed: Range<u32>,
     pub assignment: Option<RelayAssignment>,

@@ -13,6 +13,7 @@ use super::{
     Director,
     callers::{NodeKind, WorkerSlot},
     legs::BusySenders,
+    run_on::RunOn,
     segments::SegmentScheduler,
     stopwatch::Stopwatch,
 };
@@ -41,6 +42,7 @@ pub struct Delivery {
     /// How many times the stream has been sent before.
     pub repeats: u32,
     pub over_at: Option<Time>,
+    pub run_on: Option<Box<RunOn>>,
     /// Each sender's last problem during this stream.
     problems: BTreeMap<LinkId, Option<String>>,
     /// What senders are told with their segments. Once set it stays, or they would lose their work at each change.
@@ -88,6 +90,7 @@ impl Delivery {
             segments,
             repeats,
             over_at,
+            run_on: None,
             problems: BTreeMap::new(),
             skips_unreadable: false,
             last_served: None,
@@ -98,6 +101,18 @@ impl Delivery {
             busy: BusySenders::default(),
             stalled_since,
             cramped_since: None,
+        }
+    }
+
+    /// This one, or the next if the link has run on.
+    pub fn sending(&self) -> &Self {
+        self.run_on.as_ref().map_or(self, |run_on| &run_on.delivery)
+    }
+
+    pub fn sending_mut(&mut self) -> &mut Self {
+        match self {
+            Self { run_on: Some(run_on), .. } => &mut run_on.delivery,
+            _ => self,
         }
     }
 }
@@ -114,10 +129,15 @@ impl Director {
             // Handing out no more is not enough to rest the link, as senders have seconds of work in hand.
             return self.take_work_back(|_| true);
         }
-        let segment_limit = self.segment_limit(now, goal.id);
+        let (goal, segment_limit) = match self.sending().map(|it| it.goal).filter(|it| it.id != goal.id) {
+            Some(next) => (next, self.segment_limit_of_the_run_on(now, next.id)),
+            None => (goal, self.segment_limit(now, goal.id)),
+        };
         let nothing_is_wanted = goal.stream == Stream::Rest
             || self.members().all(|(_, slot)| slot.needs.as_deref() == Some(&Needs::NOTHING));
-        let Some(delivery) = self.delivery.as_mut().filter(|delivery| delivery.over_at.is_none()) else {
+        let Some(delivery) =
+            self.delivery.as_mut().map(Delivery::sending_mut).filter(|it| it.over_at.is_none())
+        else {
             return;
         };
         if nothing_is_wanted || delivery.segments.is_over() {
@@ -154,7 +174,7 @@ impl Director {
             }
             return;
         }
-        let Some(delivery) = &mut self.delivery else { return };
+        let Some(delivery) = self.delivery.as_mut().map(Delivery::sending_mut) else { return };
         let mut urgent = delivery.segments.hand_out_overdue(&ready, &awaited);
         urgent.extend(delivery.segments.hand_out_awaited(&ready, &awaited, segment_limit));
         // Any other urgent chunk would overtake those for which other reads wait already.
@@ -172,7 +192,7 @@ impl Director {
     /// Has senders skip what they cannot read, once all have failed at different files. They need not do so at the
     /// same time: a chunk that each fails at would go to and fro for ever.
     fn decide_on_skipping(&mut self) -> bool {
-        let Some(delivery) = &mut self.delivery else { return false };
+        let Some(delivery) = self.delivery.as_mut().map(Delivery::sending_mut) else { return false };
         let mut problems = BTreeMap::new();
         for (&link, node) in &self.nodes {
             let NodeKind::Sender(report) = &node.kind else { continue };
@@ -232,7 +252,7 @@ impl Director {
 
     /// Takes back the unsent segments of the chosen senders, which drop them on being told the goal again.
     pub(super) fn take_work_back(&mut self, is_chosen: impl Fn(&LinkId) -> bool) {
-        let Some(delivery) = &mut self.delivery else { return };
+        let Some(delivery) = self.delivery.as_mut().map(Delivery::sending_mut) else { return };
         for link in delivery.segments.senders().filter(is_chosen).collect::<Vec<_>>() {
             tracing::debug!(?link, "taking a sender's segments back");
             delivery.segments.take_back(link);

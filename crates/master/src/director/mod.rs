@@ -11,6 +11,7 @@
 //! | `file_order` | when a first epoch goes in the order of the corpus's files |
 //! | `legs` | an epoch that takes several streams, as with rounds |
 //! | `delivery`, `segments`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
+//! | `run_on` | when the next stream begins before the release |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
 //! | `orders`, `status`, `accounts`, `waits`, `holdups` | what goes out |
@@ -37,6 +38,7 @@ mod record;
 mod relay_rates;
 mod repeat;
 mod reports;
+mod run_on;
 mod segments;
 mod status;
 mod stopwatch;
@@ -299,6 +301,7 @@ impl Director {
         self.choose_goal(out);
         self.restart_delivery_in_outage(now, out);
         self.consider_repeating(now, out);
+        self.run_on_if_due();
         self.divide_the_cap(now);
         self.welcome_newcomers(council, out);
         self.update_senders_and_relays(out);

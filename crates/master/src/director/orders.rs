@@ -68,7 +68,7 @@ impl Director {
     pub(super) fn divide_the_cap(&mut self, now: Time) {
         for (&link, node) in &self.nodes {
             if matches!(&node.kind, NodeKind::Sender(report) if !report.uses_its_rate) {
-                if self.delivery.as_ref().is_some_and(|delivery| delivery.segments.has_work_for(link)) {
+                if self.delivery.as_ref().is_some_and(|it| it.sending().segments.has_work_for(link)) {
                     self.relay_rates.hindered(link);
                 } else {
                     self.relay_rates.unfed(link);
@@ -76,7 +76,7 @@ impl Director {
             }
         }
         self.relay_rates.is_draining = self.log.link.uses_relays()
-            && self.delivery.as_ref().is_some_and(|delivery| delivery.segments.is_draining());
+            && self.delivery.as_ref().is_some_and(|it| it.sending().segments.is_draining());
         self.relay_rates.weigh(now);
     }
 
@@ -90,6 +90,7 @@ impl Director {
         });
         self.relays = listed.collect();
         let (goal, key) = (self.goal(), self.directive_key());
+        let sending = self.sending().map(|delivery| (delivery.goal, delivery.serial));
         let (state, mut orders) = (&self.state, Vec::new());
         let (serial, epoch) = (state.open_serial(), goal.map(|goal| goal.epoch));
         let (workers, relays) = (state.roster.members.count(), self.relays.len() as u32);
@@ -105,8 +106,8 @@ impl Director {
             if is_sender != uses_relays && told.assignment.replace(assignment) != Some(assignment) {
                 orders.push((link, Order::RelayAssignment(assignment)));
             }
-            if let Some(goal) = goal.filter(|goal| is_sender && !told.has_goal(goal.id)) {
-                told.directive = Some(key);
+            if let Some((goal, serial)) = sending.filter(|(goal, _)| is_sender && !told.has_goal(goal.id)) {
+                told.directive = Some(DirectiveKey { goal: Some(goal.id), ..key });
                 orders.push((link, Order::StartGoal { goal, members: state.roster.members.clone(), serial }));
                 told.unsent_needs = NeedsQueue::default();
                 for (worker, needs) in
@@ -127,11 +128,12 @@ impl Director {
         DirectiveKey { record, serial: self.state.serial(), goal: self.goal().map(|goal| goal.id) }
     }
 
-    /// Sends workers the relays, the record, the goal, and the end of the stream.
+    /// Sends workers the relays, the record, the goal, the end of the stream, and the id of the next.
     pub(super) fn update_workers(&mut self, council: &mut Council, out: &mut Outbox) {
         let (goal, key) = (self.goal(), self.directive_key());
         let over = goal.filter(|_| self.delivery.as_ref().is_some_and(|delivery| delivery.over_at.is_some()));
         let (state, mut orders) = (&self.state, Vec::new());
+        let run_on = goal.zip(self.sending()).map(|(goal, sending)| (goal.id, sending.goal.id));
         let confirmed = council.last_confirmed_question();
         for slot in self.workers.values_mut() {
             let Some(link) = slot.link.filter(|_| slot.told.welcome) else { continue };
@@ -155,6 +157,11 @@ impl Director {
             {
                 slot.told.stream_over = Some(goal.id);
                 orders.push((link, Order::StreamOver { goal: goal.id }));
+            }
+            if let Some((goal, next)) = run_on.filter(|(goal, next)| goal != next && slot.index.is_some())
+                && slot.told.run_on.replace(next) != Some(next)
+            {
+                orders.push((link, Order::RunOn { goal, next }));
             }
         }
         self.send_orders(orders, out);

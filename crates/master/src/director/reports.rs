@@ -13,6 +13,7 @@ use reshuffle_wire::{
 use super::{
     Director, Movement,
     callers::{Caller, NODE_GONE_AFTER, NodeKind, WorkerSlot},
+    delivery::Delivery,
     erasure,
     orders::needs_to_send,
 };
@@ -119,9 +120,9 @@ impl Director {
         }
     }
 
-    /// Keeps a member's needs, and passes them on to the senders, if they are for the goal.
+    /// Keeps a member's needs, and passes them on to the senders, if they are for the stream that those send.
     fn take_needs(&mut self, name: &str, goal: GoalId, needs: Needs, out: &mut Outbox) {
-        let is_current = self.delivery.as_ref().is_some_and(|delivery| delivery.goal.id == goal);
+        let is_current = self.delivery.as_ref().is_some_and(|delivery| delivery.sending().goal.id == goal);
         let Some(slot) = self.workers.get_mut(name).filter(|_| is_current) else { return };
         let Some(worker) = slot.index else { return };
         let (needs, mut orders) = (slot.needs.insert(Arc::new(needs)), Vec::new());
@@ -218,7 +219,7 @@ impl Director {
                     let line = format!("sender {} can read the corpus again", node.name);
                     self.log.note_as(&self.state, EventKind::Recovery, now, line);
                 }
-                if let Some(delivery) = &mut self.delivery {
+                if let Some(delivery) = self.delivery.as_mut().map(Delivery::sending_mut) {
                     delivery
                         .segments
                         .count_bytes(link, report.stream_bytes.saturating_sub(last.stream_bytes));
@@ -237,7 +238,9 @@ impl Director {
             }
             (ToMaster::Sent { goal, segments }, NodeKind::Sender(last)) => {
                 last.unreported_segments -= segments.len() as f64;
-                if let Some(delivery) = self.delivery.as_mut().filter(|delivery| delivery.goal.id == goal) {
+                if let Some(delivery) =
+                    self.delivery.as_mut().map(Delivery::sending_mut).filter(|it| it.goal.id == goal)
+                {
                     delivery.segments.sent(link, segments);
                 }
             }
@@ -329,7 +332,7 @@ impl Director {
             self.log.note(&self.state, now, format!("{} {} is gone", node.kind.role(), node.name));
             self.relay_rates.leave(link);
             if let Some(delivery) = &mut self.delivery {
-                delivery.segments.take_back(link);
+                delivery.sending_mut().segments.take_back(link);
             }
         }
     }

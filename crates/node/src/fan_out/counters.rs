@@ -39,7 +39,15 @@ impl Counters {
     pub fn follow_sender(&mut self, serial: u64) {
         if self.masters_serial.is_some_and(|masters| masters.checked_add(1) == Some(serial)) {
             self.count_towards(serial);
+        } else if self.masters_serial == Some(serial) && self.has_run_on() {
+            // The link had run on, and has come back to the stream before.
+            self.counts = [(serial, self.counts[1].1.plus(self.counts[0].1)), Count::default()];
         }
+    }
+
+    /// Whether a sender has turned the page, and the master has yet to.
+    fn has_run_on(&self) -> bool {
+        self.masters_serial == Some(self.counts[1].0) && self.counts[1].0 < self.counts[0].0
     }
 
     fn count_towards(&mut self, serial: u64) {

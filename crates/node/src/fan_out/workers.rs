@@ -79,6 +79,8 @@ struct WorkerQueue {
     moved_at: Time,
     /// Until when its last word that its disk is busy holds.
     disk_busy_until: Time,
+    /// Likewise, that it has yet to turn to the stream.
+    awaits_its_turn_until: Time,
 }
 
 impl WorkerQueue {
@@ -172,6 +174,7 @@ impl Workers {
             sent_at: Time::ZERO,
             moved_at: now,
             disk_busy_until: Time::ZERO,
+            awaits_its_turn_until: Time::ZERO,
         };
         let old = self.queues.insert(link, queue);
         assert!(old.is_none(), "two workers on one link");
@@ -222,6 +225,12 @@ impl Workers {
     pub fn note_busy_disk(&mut self, now: Time, link: LinkId) {
         if let Some(worker) = self.queues.get_mut(&link) {
             worker.disk_busy_until = now + INACTIVE_AFTER;
+        }
+    }
+
+    pub fn note_wait_for_its_turn(&mut self, now: Time, link: LinkId) {
+        if let Some(worker) = self.queues.get_mut(&link) {
+            worker.awaits_its_turn_until = now + INACTIVE_AFTER;
         }
     }
 
@@ -295,7 +304,9 @@ impl Workers {
             self.long_since = are_many_behind((active, behind)).then(|| self.long_since.unwrap_or(now));
             let is_pressing =
                 |since| now >= since + self.patience || are_many_behind(self.count_active_and_behind(now, 1));
-            let is_congested = self.long_since.is_some_and(is_pressing) || self.waits_for_disks(now);
+            let is_congested = self.long_since.is_some_and(is_pressing)
+                || self.waits_for_disks(now)
+                || self.waits_for_a_turn(now);
             mark!("long queues do not yet pause a capped link", self.long_since.is_some() && !is_congested);
             if is_congested != self.is_congested {
                 tracing::debug!(is_congested, active, behind, "the workers' queues have changed");
@@ -325,6 +336,15 @@ impl Workers {
             is_working && worker.queued_bytes() > half_full_bytes
         };
         self.queues.values().filter(is_waiting).count() > (self.queues.len() + 16) / 32
+    }
+
+    /// Whether a stream that runs ahead of the release is about to drop for a worker that the release waits for anyway.
+    fn waits_for_a_turn(&self, now: Time) -> bool {
+        let half_full_bytes = self.full_queue_bytes() / 2;
+        self.queues.values().any(|worker| {
+            now < worker.awaits_its_turn_until.min(worker.moved_at + BUSY_DISK_HANGS_AFTER)
+                && worker.queued_bytes() > half_full_bytes
+        })
     }
 
     /// How many workers are taking part in the stream, and how many of those have a long queue.

@@ -47,6 +47,10 @@ impl DiskPlan {
         self.accounts.sorted_samples(|entry| entry.pinned)
     }
 
+    pub fn held_pinned_samples(&self) -> u32 {
+        self.totals().held_pinned_samples
+    }
+
     /// Whether trainers want a sample that is not held. It takes a pass over all samples.
     pub fn lacks_pinned(&self) -> bool {
         self.totals().to_fetch > 0 && self.accounts.values().any(|entry| entry.pinned && !entry.held)

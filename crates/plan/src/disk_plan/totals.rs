@@ -17,6 +17,7 @@ pub(super) struct Totals {
     pub pinned_kept_bytes: u64,
     pub pinned_bytes: u64,
     pub pinned_samples: u32,
+    pub held_pinned_samples: u32,
     /// Samples of the readable slice that the coming layout has no place for.
     pub outgoing_samples: u32,
     /// The size of the coming slice.
@@ -66,6 +67,7 @@ impl Totals {
         bytes(&mut self.pinned_kept_bytes, entry.held && entry.pinned && entry.place == Place::Kept);
         bytes(&mut self.pinned_bytes, entry.pinned);
         samples(&mut self.pinned_samples, entry.pinned);
+        samples(&mut self.held_pinned_samples, entry.pinned && entry.held);
         samples(&mut self.outgoing_samples, entry.is_outgoing());
         bytes(&mut self.incoming_bytes, is_in_slice);
         samples(&mut self.slice_samples, is_in_slice);

@@ -7,6 +7,10 @@ use super::{entry::Place, plan::DiskPlan};
 use crate::RecordId;
 
 impl DiskPlan {
+    pub fn holds_the_validation_part(&self) -> bool {
+        self.totals().validation_missing_samples == 0
+    }
+
     pub fn is_in_validation_part(&self, record: impl Into<RecordId>) -> bool {
         self.accounts.is(record.into(), |entry| entry.place == Place::Validation)
     }

@@ -142,6 +142,10 @@ impl DiskPlan {
         samples.into_iter().filter_map(RecordId::sample).collect()
     }
 
+    pub fn has_to_fetch(&self) -> bool {
+        self.totals().to_fetch > 0
+    }
+
     /// Whether the stream, or in an exchange a peer, has yet to bring it.
     pub fn awaits(&self, record: impl Into<RecordId>) -> bool {
         self.accounts.is(record.into(), |entry| entry.awaited)

@@ -175,6 +175,11 @@ impl SampleCache {
         is_verified && !self.reservation.awaits_repack() && !self.policy.erasure.is_pending()
     }
 
+    /// Whether no held sample is suspected of damage, and no erasure is under way.
+    pub fn has_no_doubts(&self) -> bool {
+        !self.pipeline.checks.has_urgent() && !self.policy.erasure.is_pending()
+    }
+
     /// The percentage held of the coming slice.
     pub fn percent_held(&self) -> u8 {
         let (held, all) = self.plan().slice_progress();

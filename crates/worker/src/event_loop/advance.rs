@@ -27,6 +27,7 @@ impl Worker {
         if !self.state.as_ref()?.is_directed() {
             return self.shrink_unasked(now);
         }
+        self.turn_back_if_due(now);
         self.follow_the_plan(now, out);
         let serve_at = self.tend_links(now, out);
         // The cache first gets on with what has come, so that trainers and fetches go by the result.
@@ -34,12 +35,13 @@ impl Worker {
         // Trainers come before the fetches, so that what they wait for is fetched first.
         let answer_at = self.answer_trainers(now, out);
         let fetch_at = self.ask_for_samples(now, out);
+        let held_at = self.hold_the_next_stream(now, out).then_some(now);
         // The cache then starts what those two have asked of it.
         let cache_at = self.poll_the_cache(now);
         let (state, cache) = self.state.as_ref().zip(self.storage.cache())?;
         let needs_at = self.needs.wake_at(cache).filter(|_| state.is_in_effect());
         let turn_at = (state.awaits_drain() && cache.is_drained()).then_some(now);
-        [serve_at, answer_at, fetch_at, cache_at, needs_at, turn_at].into_iter().flatten().min()
+        [serve_at, answer_at, fetch_at, held_at, cache_at, needs_at, turn_at].into_iter().flatten().min()
     }
 
     fn open_the_store(&mut self, now: Time) {
@@ -150,7 +152,8 @@ impl Worker {
         let demands = Demands {
             must_drain: self.state.as_ref()?.must_drain(),
             is_being_read: self.server.is_reading(),
-            is_being_listed: self.trainers.listings.is_scanning,
+            // Nor would a hash count that is made before the release.
+            is_being_listed: self.trainers.listings.is_scanning || self.is_ahead(),
             ..self.demands
         };
         self.storage.cache_mut()?.poll(now, demands, &mut self.pool)
@@ -169,7 +172,8 @@ impl Worker {
             self.trainers.rounds.expect_progress(now);
         }
         let mut has_more = self.trainers.serve(now, Resources { state, cache, pool, out });
-        let asked_for = self.trainers.asking(state).filter(|it| Some(it) == state.coming()).map(|it| it.id());
+        let asked_for = self.trainers.asking(state).filter(|it| Some(it) == state.coming());
+        let asked_for = asked_for.filter(|_| !state.is_ahead()).map(|it| it.id());
         // The last report does not speak for a request that is newer.
         let is_reported =
             self.last_report.asking.is_some() && (asked_for.is_none() || asked_for == self.demands.asked_for);
@@ -203,6 +207,9 @@ impl Worker {
             self.pool.submit(Task::FindHolders(Box::new(task)));
         }
         let pace = state.goal.map(|goal| goal.pace).unwrap_or_default();
+        if state.is_ahead() && self.run_on.next.is_none() {
+            self.needs.want_nothing();
+        }
         if let Some(needs) = self.needs.poll(now, self.receiver.has_caught_up(), pace, cache) {
             self.master.send(&needs, out);
         }

@@ -25,7 +25,13 @@ impl Worker {
                 report.progress.map(|it| (it.goal, it.segment_limit, it.ready, it.missed_much, it.set_back));
             let ask = (report.asking, report.resuming, report.asks_early);
             let known = (report.release_serial, report.roster_version, report.has_handed_out);
-            (known, ask, progress, report.address.is_some(), report.erasure.as_ref().map(|it| it.serial))
+            (
+                known,
+                ask,
+                (progress, report.run_on),
+                report.address.is_some(),
+                report.erasure.as_ref().map(|it| it.serial),
+            )
         };
         if let Some(checkpoint) = self.asking().and_then(|asked| asked.checkpoint)
             && self.checkpoint_sent.replace(checkpoint.id()) != Some(checkpoint.id())
@@ -139,6 +145,7 @@ impl Worker {
             reading: state.and_then(|state| self.trainers.pace.reading(now, state.leased()?.1)),
             has_waiting_trainer: self.trainers.has_waiters(),
             progress: state.zip(cache).and_then(|(state, cache)| self.progress(state, cache)),
+            run_on: self.run_on_progress(),
             store_identity: cache.map_or(0, |cache| cache.store().header().identity),
             disk_used_bytes: cache.map_or(0, |cache| cache.store().used_bytes()),
             disk_capacity_bytes: cache.and_then(|cache| cache.reservation.disk_capacity_bytes),
@@ -172,6 +179,9 @@ impl Worker {
 
     /// Absent until the master has our needs for its goal.
     fn progress(&self, state: &EpochState, cache: &SampleCache) -> Option<GoalProgress> {
+        if state.is_ahead() {
+            return self.progress_while_ahead(state, cache).filter(|_| self.master.is_welcomed());
+        }
         let goal = self.needs.sent_for().filter(|_| self.master.is_welcomed())?;
         let (held_samples, slice_samples) = cache.plan().slice_progress();
         let is_ready = state.is_in_effect() && state.shortfall().is_none() && cache.is_ready();

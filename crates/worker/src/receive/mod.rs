@@ -178,6 +178,18 @@ impl Receiver {
         self.stream = StreamPhase::Announced;
     }
 
+    /// Whatever is missing now will not come.
+    pub fn give_up_the_stream(&mut self) {
+        self.stream = StreamPhase::Ending;
+    }
+
+    /// Whether the stream is over, and by all that is known, what relays hold of it will make the slice whole.
+    pub fn awaits_only_its_backlog(&self, cache: &SampleCache) -> bool {
+        let has_probed =
+            matches!(self.stream, StreamPhase::Probing | StreamPhase::Writing(_) | StreamPhase::Ended);
+        has_probed && self.fetcher.is_idle() && !cache.plan().has_to_fetch()
+    }
+
     pub fn missed_much(&self) -> bool {
         self.stream == StreamPhase::MissedMuch
     }

@@ -70,6 +70,10 @@ pub struct Upstream {
     plaintext: Vec<u8>,
     kind: TransportKind,
     say_busy_at: Time,
+    /// Present while the next stream is [held](Self::hold_the_next_stream): when the relays are next told so.
+    say_held_at: Option<Time>,
+    /// What had been read from held links already.
+    put_off: Vec<(LinkId, Buffer)>,
     /// Until then a relay that is off the list may only have yet to find a new master.
     list_is_whole_at: Time,
 }
@@ -124,6 +128,8 @@ impl Upstream {
             plaintext: Vec::new(),
             kind: TransportKind::Relays,
             say_busy_at: Time::ZERO,
+            say_held_at: None,
+            put_off: Vec::new(),
             list_is_whole_at: Time::ZERO,
         }
     }
@@ -294,6 +300,46 @@ impl Upstream {
         }
     }
 
+    /// Call it at every poll. While the next stream `is_held`, each link is read only until the answer to the probe for the
+    /// last one's end. Returns whether blocks have gone to the cache.
+    pub fn hold_the_next_stream(
+        &mut self,
+        now: Time,
+        is_held: bool,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) -> bool {
+        if !is_held {
+            self.say_held_at = None;
+            let put_off = mem::take(&mut self.put_off);
+            let has_any = !put_off.is_empty();
+            put_off.into_iter().for_each(|(link, body)| self.receive_owned(now, link, body, cache, out));
+            return has_any;
+        }
+        let is_due = self.say_held_at.is_none_or(|at| now >= at);
+        if is_due {
+            self.say_held_at = Some(now + SAY_BUSY_EVERY);
+        }
+        for link in Vec::from_iter(self.links.confirmed().map(|link| link.id)) {
+            if self.holds(link) {
+                self.links.heard(now, link);
+            }
+            if is_due {
+                out.send(link, &ToRelay::AwaitsItsTurn);
+            }
+        }
+        false
+    }
+
+    /// Whether all that the link brings from here on is for the next stream, and must wait.
+    pub fn holds(&self, link: LinkId) -> bool {
+        let has_brought_all = |it: &Connection| {
+            it.probes[Probe::Queued as usize].is_none_or(|probe| probe.has_ended(&it.assembler, None))
+        };
+        self.say_held_at.is_some()
+            && self.links.any_confirmed(|it| it.id == link && has_brought_all(&it.state))
+    }
+
     /// Keeps the links up and asks for lost frames. Returns the fetches that have ended.
     pub fn poll(
         &mut self,
@@ -398,6 +444,9 @@ impl Transport for Upstream {
     ) {
         if self.is_multicast(link) {
             return self.receive_multicast(now, body.share(), cache, out);
+        }
+        if self.holds(link) {
+            return self.put_off.push((link, body));
         }
         let Some(connection) = self.links.heard(now, link) else { return };
         if let Err(error) = connection.receive(now, body, self.member.as_mut(), &mut self.vouchers, cache) {

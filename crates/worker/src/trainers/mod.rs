@@ -259,6 +259,10 @@ impl TrainerSessions {
     /// Returns whether some are left for the next turn.
     fn apply_discards(&mut self, state: &EpochState, cache: &mut SampleCache) -> bool {
         let Some(((_, lease), slice)) = state.leased().zip(state.released_samples()) else { return false };
+        // The pins are those of the next slice.
+        if state.is_ahead() {
+            return false;
+        }
         self.discards.follow(lease, slice, state.released_repeats());
         self.discards.apply_queued(slice, cache);
         self.discards.has_queued()
@@ -384,7 +388,7 @@ impl TrainerSessions {
             }
         }
         self.listings.follow(state, cache);
-        if state.is_in_effect() {
+        if state.is_in_effect() && !state.is_ahead() {
             self.update_slice_use(state, cache);
         } else if self.slice_use == SliceUse::GivenUp {
             // Trainers may come back for it and leave again before the next plan, so it is given up anew then.

@@ -74,8 +74,8 @@ impl SliceListings {
         let (coming, arrivals) =
             (state.coming_slice.as_ref().map(|it| &it.plan), cache.pipeline.take_arrivals());
         self.coming.take_if(|listing| !coming.is_some_and(|plan| listing.adopt(&plan.samples)));
-        let has_arrived =
-            state.is_in_effect() && cache.plan().is_complete() && cache.store().is_all_durable();
+        let has_arrived = state.is_ahead()
+            || state.is_in_effect() && cache.plan().is_complete() && cache.store().is_all_durable();
         let has_many_tiles = state.exchange().is_some_and(|it| it.has_many_tiles);
         let is_news = !mem::replace(&mut self.has_arrived, has_arrived) || self.coming.is_none();
         if let Some(plan) = coming.filter(|_| has_arrived && is_news) {

@@ -185,8 +185,11 @@ impl Checks {
         self.side_information.is_empty()
             && self.slice.oldest().is_none_or(counts)
             && self.running.values().all(may_go_on)
-            && self.urgent.is_empty()
-            && self.urgent_running.is_empty()
+            && !self.has_urgent()
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        !self.urgent.is_empty() || !self.urgent_running.is_empty()
     }
 
     /// Whether checks wait for the disk to come back.

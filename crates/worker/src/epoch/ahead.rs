@@ -1,0 +1,105 @@
+//! Turning to the plan that will follow the goal's release, before that is made.
+//!
+//! That plan pins the goal's slice, as it would for trainers. Nothing else changes: the release, the lease and the coming
+//! slice are still the master's. Any other directive than the one that was foreseen takes a new plan.
+
+use reshuffle_marks::mark;
+use reshuffle_plan::Stream;
+use reshuffle_wire::{control::Release, local::Lease};
+
+use super::{EpochState, InHand, Phase, Slice};
+use crate::{
+    cache::SampleCache,
+    tasks::{ComingSlice, SlicePlan, Target},
+};
+
+pub(super) struct Ahead {
+    /// What the release will make the target.
+    pub target: Target,
+    /// The goal's slice.
+    pub slice: SlicePlan,
+    pub ready: ReadySlice,
+    /// Whether the cache follows the plan yet.
+    pub has_turned: bool,
+    /// The coming slice of that plan.
+    pub next_slice: Option<ComingSlice>,
+}
+
+/// What was reported of the goal's slice.
+#[derive(Clone, Copy)]
+pub struct ReadySlice {
+    pub samples: u32,
+    pub moved_bytes: u64,
+}
+
+impl EpochState {
+    pub fn is_ahead(&self) -> bool {
+        self.ahead.is_some()
+    }
+
+    /// Begins the plan for the step after the goal's release, if nothing but that release could lead there. The slice
+    /// must be ready, and trainers must have asked for it. Returns whether it did.
+    pub fn turn_ahead(&mut self, ready: ReadySlice) -> bool {
+        let Some((base, coming)) = self.target.as_ref().zip(self.coming_slice.as_ref()) else { return false };
+        let Some((portion, Stream::Step)) = &base.goal else { return false };
+        let is_plain = portion.checkpoint.is_none()
+            && self.spec.rounds() == 1
+            && !self.spec.has_dropped_since(self.job.serial())
+            && matches!((&self.in_hand, &self.phase), (InHand::Nothing, Phase::InEffect));
+        let Some(next) = portion.epoch.checked_add(1).filter(|_| is_plain) else { return false };
+        let (serial, members) = (self.job.serial() + 1, base.members.clone());
+        let release = Some(Release { serial, epoch: portion.epoch, checkpoint: None, members });
+        let target = Target {
+            readable: release.clone(),
+            origin: release.clone(),
+            release,
+            goal: Some((next.into(), Stream::Step)),
+            ..base.clone()
+        };
+        let slice = coming.plan.clone();
+        self.ahead = Some(Ahead { target, slice, ready, has_turned: false, next_slice: None });
+        self.phase = Phase::Due;
+        true
+    }
+
+    /// While the worker is ahead: the goal's slice, and whether a release may count on it just now.
+    pub fn slice_ahead_of_its_release(&self, cache: &SampleCache) -> Option<(ReadySlice, bool)> {
+        let ahead = self.ahead.as_ref()?;
+        let is_settled = if ahead.has_turned { cache.has_no_doubts() } else { cache.is_ready() };
+        Some((ahead.ready, is_settled && self.can_stay_ahead(cache)))
+    }
+
+    /// Whether none of the goal's slice has been lost, and the disk will do for the next.
+    pub fn can_stay_ahead(&self, cache: &SampleCache) -> bool {
+        let Some(ahead) = &self.ahead else { return false };
+        let plan = cache.plan();
+        let is_whole = if ahead.has_turned {
+            plan.held_pinned_samples() == ahead.ready.samples
+        } else {
+            plan.is_complete()
+        };
+        is_whole
+            && plan.holds_the_validation_part()
+            && self.shortfall.is_none()
+            && self.late_shortfall(cache).is_none()
+    }
+
+    /// Plans for the goal again. What has come of the next stream is lost.
+    pub fn turn_back(&mut self) {
+        if self.ahead.take().is_some() {
+            mark!("a worker turns back to the goal");
+            self.slice = Slice::Unplanned(self.leased().map(|(_, lease)| lease));
+            self.shortfall = None;
+            self.plan_anew();
+        }
+    }
+
+    /// The release has come as foreseen, so the plan stands. If the cache has yet to follow it, that goes as ever.
+    pub(super) fn catch_up_with(&mut self, ahead: Ahead, lease: Option<Lease>) {
+        mark!("a release finds a worker on its way to the next plan", !ahead.has_turned);
+        if let Some(lease) = lease.filter(|_| ahead.has_turned) {
+            mark!("a release finds a worker at the next plan");
+            (self.slice, self.coming_slice) = (Slice::Known { lease, plan: ahead.slice }, ahead.next_slice);
+        }
+    }
+}

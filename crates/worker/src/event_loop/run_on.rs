@@ -1,0 +1,127 @@
+//! The worker's part when the link runs on into the next stream before the goal's release.
+//!
+//! A worker that has the goal's slice turns *ahead*, to the next plan, and reports for both. One that is still *behind*
+//! reads each relay only as far as the end of the goal's stream, so that it finds the next once it has turned. If it
+//! needs more of the link than that, it reads on. The next stream's blocks are then lost, as any that it misses are.
+
+use std::mem;
+
+use reshuffle_marks::mark;
+use reshuffle_node::{Outbox, Time};
+use reshuffle_plan::SEGMENTS;
+use reshuffle_wire::control::{GoalId, GoalProgress, RunOnProgress};
+
+use super::Worker;
+use crate::{
+    cache::SampleCache,
+    epoch::{EpochState, ReadySlice},
+};
+
+/// What the master has said since its last directive.
+#[derive(Default)]
+pub(super) struct RunOn {
+    /// The id of the next stream's goal, unless this worker has given that up.
+    pub next: Option<GoalId>,
+    /// Whether the goal's own stream is over. While the worker is ahead, its receiver follows the next.
+    pub is_stream_over: bool,
+    is_behind: bool,
+}
+
+impl Worker {
+    pub(super) fn is_ahead(&self) -> bool {
+        self.state.as_ref().is_some_and(EpochState::is_ahead)
+    }
+
+    pub(super) fn expect_the_next_stream(&mut self, now: Time, next: GoalId) {
+        (self.run_on.next, self.run_on.is_stream_over) = (Some(next), true);
+        if self.is_ahead() {
+            mark!("a worker that is ahead is named another next stream");
+            self.needs.restart(now, Some(next));
+        }
+    }
+
+    fn trainers_ask_for_the_goal(&self) -> bool {
+        let Some(state) = &self.state else { return false };
+        self.trainers.asking(state).is_some_and(|asked| Some(&asked) == state.coming())
+    }
+
+    /// Call it after the report. Returns whether the worker has turned.
+    pub(super) fn turn_ahead_if_due(&mut self, now: Time) -> bool {
+        let Some(next) = self.run_on.next.filter(|_| !self.is_ahead()) else { return false };
+        let progress = self.last_report.progress.filter(|it| Some(it.goal) == self.goal_id());
+        let Some(GoalProgress { slice_samples: samples, ready: Some(moved_bytes), .. }) = progress else {
+            return false;
+        };
+        let has_turned = self.trainers_ask_for_the_goal()
+            && self.state.as_mut().is_some_and(|state| state.turn_ahead(ReadySlice { samples, moved_bytes }));
+        if has_turned {
+            mark!("a worker that was behind turns ahead", self.run_on.is_behind);
+            self.receiver.expect_stream();
+            self.needs.restart(now, Some(next));
+        } else {
+            self.run_on.next = None;
+        }
+        has_turned
+    }
+
+    /// A worker stays ahead only while its trainers ask for the goal, and its readiness has cost nothing to keep.
+    pub(super) fn turn_back_if_due(&mut self, now: Time) {
+        if !self.is_ahead() {
+            return;
+        }
+        let is_asked_for = self.trainers_ask_for_the_goal();
+        let (Some(state), Some(cache)) = (&mut self.state, self.storage.cache()) else { return };
+        if is_asked_for && state.can_stay_ahead(cache) && state.goal.is_none_or(|goal| !goal.yields_room) {
+            return;
+        }
+        state.turn_back();
+        self.run_on.next = None;
+        self.needs.restart(now, state.goal_to_report_on());
+        if self.run_on.is_stream_over {
+            self.receiver.give_up_the_stream();
+        }
+    }
+
+    /// Holds the next stream back at the relays while this worker is behind, and otherwise lets it in. Call it once
+    /// all requests of this turn have gone out. Returns whether it let anything in.
+    pub(super) fn hold_the_next_stream(&mut self, now: Time, out: &mut Outbox) -> bool {
+        let is_asked_for = self.run_on.next.is_some() && self.trainers_ask_for_the_goal();
+        let (Some(state), Some(cache)) = (&self.state, self.storage.cache_mut()) else { return false };
+        let is_behind = is_asked_for
+            && !state.is_ahead()
+            && state.is_in_effect()
+            && self.receiver.awaits_only_its_backlog(cache);
+        if mem::replace(&mut self.run_on.is_behind, is_behind) && !is_behind && !state.is_ahead() {
+            mark!("a worker that is behind gives the next stream up");
+            self.run_on.next = None;
+        }
+        self.receiver.upstream.hold_the_next_stream(now, is_behind, cache, out)
+    }
+
+    pub(super) fn run_on_progress(&self) -> Option<RunOnProgress> {
+        let goal = self.run_on.next?;
+        if self.needs.sent_for() == Some(goal) {
+            return Some(RunOnProgress::Turned { goal, segment_limit: self.needs.segment_limit() });
+        }
+        // One that is ready will tell its own needs in a moment, and those are worth the wait.
+        let is_ready = self.storage.cache().is_some_and(SampleCache::is_ready);
+        (self.run_on.is_behind && !is_ready).then_some(RunOnProgress::Behind { goal })
+    }
+
+    /// The progress towards the goal, if the worker is ahead of it.
+    pub(super) fn progress_while_ahead(
+        &self,
+        state: &EpochState,
+        cache: &SampleCache,
+    ) -> Option<GoalProgress> {
+        let (ReadySlice { samples, moved_bytes }, is_ready) = state.slice_ahead_of_its_release(cache)?;
+        Some(GoalProgress {
+            goal: state.goal_to_report_on()?,
+            segment_limit: SEGMENTS,
+            held_samples: samples,
+            slice_samples: samples,
+            ready: is_ready.then_some(moved_bytes),
+            ..GoalProgress::default()
+        })
+    }
+}
