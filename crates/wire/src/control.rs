@@ -282,7 +282,7 @@ pub struct WorkerReport {
     /// A trainer is waiting, and would like to be told for whom.
     pub has_waiting_trainer: bool,
     pub progress: Option<GoalProgress>,
-    /// Present if the stream that the link [runs on](Order::RunOn) into may be sent for it.
+    /// Present once it has told its needs for the stream that the link [runs on](Order::RunOn) into.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub run_on: Option<RunOnProgress>,
     /// Changes when the store is wiped. Zero until the store is open.
@@ -410,13 +410,12 @@ pub struct GoalProgress {
     pub awaited_segment: Option<u32>,
 }
 
-/// How a worker stands to the stream after the goal's. `goal` is the id of that stream.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum RunOnProgress {
-    /// It lacks nothing of the goal's stream but what relays hold for it, and leaves the next there until it has turned.
-    Behind { goal: GoalId },
-    /// It has told its needs for that stream, and has room for the segments before this one.
-    Turned { goal: GoalId, segment_limit: u32 },
+pub struct RunOnProgress {
+    /// The id of the next stream.
+    pub goal: GoalId,
+    /// The worker has room for the segments before this one, or will have once it has taken in the goal's stream.
+    pub segment_limit: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -504,9 +504,8 @@ impl EpochState {
 
     /// Has the cache heed a release that has called for no new plan.
     pub fn follow_a_foreseen_release(&mut self, now: Time, cache: &mut SampleCache) {
-        if mem::take(&mut self.has_new_release) {
-            cache.pipeline.checks.distrust_hashes(now);
-        }
+        self.has_new_release = false;
+        cache.follow_a_release(now);
     }
 
     /// For a restarted worker: works a long slice of the last release out while the store opens. Trainers then get it
@@ -521,8 +520,15 @@ impl EpochState {
             return;
         }
         let (readable, (release, goal, leg, is_filling, origin)) = (Some(release), Default::default());
-        pool.submit(Task::Recall(Box::new(PlanTask {
-            spec: spec.clone(),
+        let target = Target { spec, release, readable, members, goal, leg, is_filling, origin };
+        let planner = self.planner.take().unwrap_or_default();
+        pool.submit(Task::Recall(Box::new(self.bare_plan_task(target, planner))));
+    }
+
+    /// A task that is told nothing of the disk or of trainers.
+    fn bare_plan_task(&self, target: Target, planner: Planner) -> PlanTask {
+        PlanTask {
+            spec: target.spec.clone(),
             heritage: None,
             worker: self.name.clone(),
             memory: self.memory,
@@ -532,11 +538,11 @@ impl EpochState {
             held: Vec::new(),
             earlier_deals: Vec::new(),
             reads_at_random: false,
-            target: Target { spec, release, readable, members, goal, leg, is_filling, origin },
+            target,
             released: None,
             foreseen: None,
-            planner: self.planner.take().unwrap_or_default(),
-        })));
+            planner,
+        }
     }
 
     pub fn finish_recall(&mut self, planner: Planner) {
@@ -735,7 +741,16 @@ impl EpochState {
             cache.pipeline.checks.distrust_hashes(now);
         }
         let readable = if is_new_slice { Readable::NewSlice(released) } else { Readable::AsBefore };
-        let input = DiskPlanInput { share, budget, readable, training_order, outgoing_bytes, is_filling };
+        let most_budget_bytes = self.is_ahead().then(|| cache.plan().budget_bytes());
+        let input = DiskPlanInput {
+            share,
+            budget,
+            most_budget_bytes,
+            readable,
+            training_order,
+            outgoing_bytes,
+            is_filling,
+        };
         cache.switch_plan(now, input);
         for sample in handed_over {
             cache.policy.plan.hand_over(sample);

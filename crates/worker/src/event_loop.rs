@@ -356,6 +356,7 @@ impl Worker {
                     state.finish_recall(*planner);
                 }
             }
+            Done::Preview(preview) => self.finish_preview(*preview),
             Done::Foresee(foreseen) => {
                 if let Some(state) = &mut self.state {
                     state.finish_foreseeing(*foreseen);

@@ -83,6 +83,15 @@ impl NeedsReporter {
         }
     }
 
+    /// Tells the needs for the next stream, behind any others. The goal's stay as they were.
+    pub fn tell_ahead(&mut self, next: GoalId, needs: Needs) {
+        self.unsent.push(next, Arc::new(needs));
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
     pub fn page_was_taken(&mut self) {
         self.unsent.page_was_taken();
     }

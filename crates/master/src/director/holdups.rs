@@ -37,9 +37,10 @@ impl Director {
             let mut names = late.clone().filter(|(_, slot)| is_it(slot)).map(|(name, _)| name);
             names.next().filter(|_| names.next().is_none())
         };
+        let has_run_on = self.delivery.as_ref().is_some_and(|delivery| delivery.run_on.is_some());
         let holds_the_stream_back = |slot: &WorkerSlot| {
             slot.report.as_ref().is_some_and(|report| report.is_disk_behind)
-                || goal.stream != Stream::Exchange && slot.segment_limit(goal.id) < SEGMENTS
+                || goal.stream != Stream::Exchange && !has_run_on && slot.segment_limit(goal.id) < SEGMENTS
         };
         let awaited_by_all = || {
             let awaits = late

@@ -1,4 +1,4 @@
-//! Letting the link *run on* into the next epoch's stream, while a few workers still take in the last one.
+//! Letting the link *run on* into the next epoch's stream, while slow workers still take in the last one.
 //!
 //! The goal, the ballot and the release stay as they are. The next stream is a second [`Delivery`] inside the goal's, so
 //! whatever ends that goal ends it too, and only the goal's own release makes it the goal.
@@ -8,13 +8,10 @@ use std::sync::Arc;
 
 use reshuffle_marks::mark;
 use reshuffle_node::Time;
-use reshuffle_plan::{Itinerary, JobSpec, Needs, SEGMENTS, Stream};
-use reshuffle_wire::control::{Goal, GoalId, RunOnProgress};
+use reshuffle_plan::{Itinerary, JobSpec, Stream};
+use reshuffle_wire::control::{Goal, GoalId};
 
-use super::{Director, delivery::Delivery, pace::recent_pace};
-
-/// One worker in so many may be behind. With more, relays would pause for them anyway.
-const WORKERS_FOR_EACH_BEHIND: usize = 4;
+use super::{Director, callers::WorkerSlot, delivery::Delivery, pace::recent_pace};
 
 /// The stream after the goal's.
 pub struct RunOn {
@@ -40,11 +37,7 @@ impl Director {
         tracing::debug!(id = self.goals_set, epoch = next.epoch, "running on");
         let mut delivery = Delivery::new(next, None, &self.state, self.scheduler_for(next), 0);
         delivery.serial += 1;
-        // These stand until a worker has turned, and has told its own.
-        let no_exceptions = Arc::new(Needs::NO_EXCEPTIONS);
-        for needs in self.workers.values_mut().filter_map(|slot| slot.needs.as_mut()) {
-            needs.clone_from(&no_exceptions);
-        }
+        self.workers.values_mut().for_each(|slot| slot.needs = None);
         let run_on = Box::new(RunOn { delivery, spec: self.spec() });
         self.delivery.as_mut().expect("there is a goal").run_on = Some(run_on);
     }
@@ -57,7 +50,6 @@ impl Director {
         link.uses_relays()
             && link.bits_per_second.is_some()
             && link.loss.is_none()
-            && self.most_behind() > 0
             && (goal.stream, goal.yields_room) == (Stream::Step, false)
             && state.jump.is_none()
             && state.release.as_ref().is_some_and(|release| release.members == state.roster.members)
@@ -66,26 +58,19 @@ impl Director {
             && goal.epoch.checked_add(1).is_some_and(has_one_leg)
     }
 
-    fn most_behind(&self) -> usize {
-        self.state.roster.members.count() as usize / WORKERS_FOR_EACH_BEHIND
-    }
-
-    /// The first segment of the next stream that must wait. All of it does unless every member has turned to it, but
-    /// for a few that will find it behind their backlog.
+    /// The first segment of the next stream that some member has no room for. Nobody is left behind, since the release
+    /// waits for all anyway.
     pub(super) fn segment_limit_of_the_run_on(&self, now: Time, next: GoalId) -> u32 {
-        let (mut segment_limit, mut behind) = (SEGMENTS, 0);
-        for (_, slot) in self.members() {
-            let report = slot.report.as_ref().filter(|it| it.problem.is_none());
-            match report.and_then(|it| it.run_on).filter(|_| slot.is_live(now) && slot.needs.is_some()) {
-                Some(RunOnProgress::Turned { goal, segment_limit: own }) if goal == next => {
-                    segment_limit = segment_limit.min(own)
-                }
-                Some(RunOnProgress::Behind { goal }) if goal == next => behind += 1,
-                _ => return 0,
-            }
-        }
-        let segment_limit = if behind <= self.most_behind() { segment_limit } else { 0 };
-        mark!("the next stream goes out while a worker is behind", behind > 0 && segment_limit > 0);
+        let own_limit = |slot: &WorkerSlot| {
+            let report = slot.report.as_ref().filter(|it| it.problem.is_none() && slot.is_live(now))?;
+            Some(report.run_on.filter(|it| it.goal == next && slot.needs.is_some())?.segment_limit)
+        };
+        let segment_limit = self.members().map(|(_, slot)| own_limit(slot).unwrap_or(0)).min().unwrap_or(0);
+        mark!(
+            "the next stream goes out while a worker is behind",
+            segment_limit > 0
+                && self.goal().is_some_and(|goal| self.members().any(|(_, slot)| !slot.is_ready(goal.id)))
+        );
         segment_limit
     }
 

@@ -51,7 +51,8 @@ impl Director {
         self.add_open_waits(now, &mut status.open_waits);
         let goal = self.goal();
         let last_release_s = status.epochs.last().map(|last| last.released_unix_s);
-        let link_bytes = self.accounts.total(self.state.open_serial()).link_bytes;
+        let [open, run_on] = [0, 1].map(|ahead| self.accounts.total(self.state.open_serial() + ahead));
+        let link_bytes = open.plus(run_on).link_bytes;
         let sent = self.fraction_delivered();
         let filling = Some(&self.fill_speed.speedometer).filter(|_| sent < 1.0);
         status.next = Some(NextEpoch {

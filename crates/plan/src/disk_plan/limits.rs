@@ -4,6 +4,8 @@ use super::{budget::Budget, totals::Totals};
 
 pub(super) struct Limits {
     pub budget: Budget,
+    /// See [`DiskPlan::cap_the_budget`](super::DiskPlan::cap_the_budget).
+    pub most_budget_bytes: u64,
     pub capacity_bytes: u64,
     /// The size of the slice that trainers read. It is a lower bound if samples were lost before their size was known.
     pub outgoing_bytes: u64,
@@ -12,7 +14,7 @@ pub(super) struct Limits {
 
 impl Limits {
     pub fn new(budget: Budget, outgoing_bytes: u64, has_rounds: bool) -> Self {
-        Self { budget, capacity_bytes: u64::MAX, outgoing_bytes, has_rounds }
+        Self { budget, most_budget_bytes: u64::MAX, capacity_bytes: u64::MAX, outgoing_bytes, has_rounds }
     }
 
     /// The budget in bytes, if the coming slice and the validation part weigh so much.

@@ -26,7 +26,21 @@ impl Losses {
 impl DiskPlan {
     /// The budget in bytes, as far as the sizes of the slices are known.
     pub fn budget_bytes(&self) -> u64 {
-        self.limits.budget_bytes_with(self.totals().incoming_bytes, self.totals().validation_bytes)
+        let bytes =
+            self.limits.budget_bytes_with(self.totals().incoming_bytes, self.totals().validation_bytes);
+        bytes.min(self.limits.most_budget_bytes)
+    }
+
+    /// For a plan that begins before its release: until then the last plan's budget holds too. `None` lifts that.
+    pub fn cap_the_budget(&mut self, bytes: Option<u64>) {
+        self.limits.most_budget_bytes = bytes.unwrap_or(u64::MAX);
+    }
+
+    /// What the disk will keep once all that is awaited has come, with about its sizes, in ascending order.
+    pub fn held_once_complete(&self) -> Vec<(RecordId, u64)> {
+        let records =
+            self.accounts.sorted(|entry| (entry.held || entry.awaited) && entry.place != Place::None);
+        records.into_iter().map(|record| (record, self.expected_size(record, self.entry(record)))).collect()
     }
 
     /// Trainers went back to a slice that they had let go, at the expense of much that the stream had brought.
@@ -46,7 +60,9 @@ impl DiskPlan {
     /// What the budget has beyond the larger of the two slices, and the validation part.
     pub fn spare_bytes(&self) -> u64 {
         let slice_bytes = self.limits.outgoing_bytes.max(self.totals().incoming_bytes);
-        self.budget_bytes().saturating_sub(slice_bytes.saturating_add(self.totals().validation_bytes))
+        let validation_bytes = self.totals().validation_bytes;
+        let budget_bytes = self.limits.budget_bytes_with(self.totals().incoming_bytes, validation_bytes);
+        budget_bytes.saturating_sub(slice_bytes.saturating_add(validation_bytes))
     }
 
     /// The room for what trainers still read.

@@ -114,6 +114,14 @@ impl SampleCache {
         self.pipeline.begin_plan(now, &self.policy);
     }
 
+    /// For a plan that began before its release, once that has come.
+    pub fn follow_a_release(&mut self, now: Time) {
+        self.policy.plan.cap_the_budget(None);
+        self.policy.changes += 1;
+        self.pipeline.checks.distrust_hashes(now);
+        self.pipeline.checks.schedule(now, &self.policy);
+    }
+
     /// Takes a sender's block, which is the part of `message` from `start` on.
     pub fn accept(&mut self, message: Buffer, start: usize) -> Result<(), Malformed> {
         let (header, header_bytes) = Header::parse(&message[start..])?;

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use reshuffle_node::machine::ms;
 use reshuffle_plan::{
-    Budget, Discard, DiskPlan, Label, Needs, RecordId, SEGMENTS, SampleId, Share, SizeProfile, Stream, beside,
+    Budget, Discard, DiskPlan, Label, Needs, Pace, RecordId, SEGMENTS, SampleId, Share, SizeProfile, Stream,
+    beside,
 };
 use reshuffle_store::Store;
 
@@ -21,6 +22,8 @@ use self::erasure::Erasure;
 pub struct DiskPlanInput<'a> {
     pub share: Share,
     pub budget: Budget,
+    /// See [`DiskPlan::cap_the_budget`].
+    pub most_budget_bytes: Option<u64>,
     /// What trainers may read.
     pub readable: Readable,
     /// The trainers' whole slice. With rounds, what they will read last makes way if the budget has fallen.
@@ -130,6 +133,7 @@ impl Policy {
             || DiskPlan::new(new.share, &self.sizes, new.budget, held, pinned, new.outgoing_bytes),
         );
         drop(useless);
+        self.plan.cap_the_budget(new.most_budget_bytes);
         self.plan.keep_room_for_trainers(missing_bytes);
         let to_remove = [self.plan.take_spent(), self.plan.shed_excess()].concat();
         self.store.remove_all(&to_remove);
@@ -180,6 +184,17 @@ impl Policy {
         let needs = plan.needs_given(|_| false);
         let is_lacked = |&it: &RecordId| plan.is_forgone(it) || !is_usable(it);
         Needs { lacks: store.prefetching(needs.lacks, |&it| it).filter(is_lacked).collect(), ..needs }
+    }
+
+    /// The needs and the segment limit by a plan that is yet to come. That limit stops short of side information which
+    /// this plan still awaits, or has yet to verify and sync.
+    pub fn needs_by(&self, preview: &DiskPlan) -> (Needs, u32) {
+        let store = &self.store;
+        let is_usable =
+            |it| preview.has_fixed_packets() || store.is_durable(it) && store.verified_in(it).is_some();
+        let pending = preview.side_information().find(|&(_, it)| preview.holds(it) && !is_usable(it));
+        let room_until = preview.segment_limit(Pace::default());
+        (preview.needs_given(is_usable), pending.map_or(room_until, |(segment, _)| room_until.min(segment)))
     }
 
     /// The first segment whose side information is on the disk, but has yet to be verified.

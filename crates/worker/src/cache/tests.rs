@@ -140,6 +140,7 @@ impl Rig {
         self.cache.switch_plan(
             self.now,
             DiskPlanInput {
+                most_budget_bytes: None,
                 share,
                 budget,
                 readable: Readable::NewSlice(readable.to_vec()),

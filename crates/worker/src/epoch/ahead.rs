@@ -4,13 +4,13 @@
 //! slice are still the master's. Any other directive than the one that was foreseen takes a new plan.
 
 use reshuffle_marks::mark;
-use reshuffle_plan::Stream;
+use reshuffle_plan::{DiskPlan, Stream};
 use reshuffle_wire::{control::Release, local::Lease};
 
 use super::{EpochState, InHand, Phase, Slice};
 use crate::{
     cache::SampleCache,
-    tasks::{ComingSlice, SlicePlan, Target},
+    tasks::{ComingSlice, DiskPool, PlanTask, Preview, PreviewTask, SlicePlan, Target, Task},
 };
 
 pub(super) struct Ahead {
@@ -37,27 +37,49 @@ impl EpochState {
         self.ahead.is_some()
     }
 
-    /// Begins the plan for the step after the goal's release, if nothing but that release could lead there. The slice
-    /// must be ready, and trainers must have asked for it. Returns whether it did.
-    pub fn turn_ahead(&mut self, ready: ReadySlice) -> bool {
-        let Some((base, coming)) = self.target.as_ref().zip(self.coming_slice.as_ref()) else { return false };
-        let Some((portion, Stream::Step)) = &base.goal else { return false };
+    /// The target that the goal's release will bring, and the goal's slice. Absent unless a step leads on from there, and
+    /// trainers have let go of the last slice.
+    fn target_ahead(&self) -> Option<(Target, &SlicePlan)> {
+        let (base, coming) = self.target.as_ref().zip(self.coming_slice.as_ref())?;
+        let Some((portion, Stream::Step)) = &base.goal else { return None };
         let is_plain = portion.checkpoint.is_none()
             && self.spec.rounds() == 1
             && !self.spec.has_dropped_since(self.job.serial())
-            && matches!((&self.in_hand, &self.phase), (InHand::Nothing, Phase::InEffect));
-        let Some(next) = portion.epoch.checked_add(1).filter(|_| is_plain) else { return false };
+            && matches!((&self.in_hand, &self.phase, &self.ahead), (InHand::Nothing, Phase::InEffect, None));
+        let next = portion.epoch.checked_add(1).filter(|_| is_plain)?;
         let (serial, members) = (self.job.serial() + 1, base.members.clone());
         let release = Some(Release { serial, epoch: portion.epoch, checkpoint: None, members });
-        let target = Target {
-            readable: release.clone(),
-            origin: release.clone(),
-            release,
-            goal: Some((next.into(), Stream::Step)),
-            ..base.clone()
+        let (readable, origin, goal) = (release.clone(), release.clone(), Some((next.into(), Stream::Step)));
+        Some((Target { readable, origin, release, goal, ..base.clone() }, &coming.plan))
+    }
+
+    /// Has that target's plan [previewed](PreviewTask), if the memory holds two plans.
+    pub fn begin_preview(&mut self, cache: &SampleCache, pool: &mut dyn DiskPool) {
+        let plan_bytes = self.spec.worker_memory_bytes(self.job.roster.members.count(), Stream::Step);
+        let ahead = self.target_ahead().filter(|_| self.memory.admit(plan_bytes.saturating_mul(2)).is_ok());
+        let Some((target, slice)) = ahead.map(|(target, slice)| (target, slice.clone())) else { return };
+        let Some(planner) = self.planner.take() else { return };
+        let held = cache.plan().held_once_complete();
+        let plan = PlanTask {
+            held: held.iter().map(|&(record, _)| record).collect(),
+            released: Some(slice),
+            ..self.bare_plan_task(target, planner)
         };
-        let slice = coming.plan.clone();
-        self.ahead = Some(Ahead { target, slice, ready, has_turned: false, next_slice: None });
+        let most_budget_bytes = cache.plan().budget_bytes();
+        pool.submit(Task::Preview(Box::new(PreviewTask { plan, held, most_budget_bytes })));
+    }
+
+    /// Returns the plan, unless it is out of date.
+    pub fn finish_preview(&mut self, preview: Preview) -> Option<DiskPlan> {
+        self.planner = Some(preview.planner);
+        preview.plan.filter(|_| self.target_ahead().is_some_and(|(target, _)| target == preview.target))
+    }
+
+    /// Begins the plan for that target. The goal's slice must be ready, and trainers must have asked for it. Returns
+    /// whether it did.
+    pub fn turn_ahead(&mut self, ready: ReadySlice) -> bool {
+        let Some((target, slice)) = self.target_ahead() else { return false };
+        self.ahead = Some(Ahead { target, slice: slice.clone(), ready, has_turned: false, next_slice: None });
         self.phase = Phase::Due;
         true
     }

@@ -35,7 +35,7 @@ impl Worker {
         // Trainers come before the fetches, so that what they wait for is fetched first.
         let answer_at = self.answer_trainers(now, out);
         let fetch_at = self.ask_for_samples(now, out);
-        let held_at = self.hold_the_next_stream(now, out).then_some(now);
+        let held_at = self.hold_the_next_stream(now, out);
         // The cache then starts what those two have asked of it.
         let cache_at = self.poll_the_cache(now);
         let (state, cache) = self.state.as_ref().zip(self.storage.cache())?;

@@ -1,13 +1,13 @@
 //! The worker's part when the link runs on into the next stream before the goal's release.
 //!
 //! A worker that has the goal's slice turns *ahead*, to the next plan, and reports for both. One that is still *behind*
-//! reads each relay only as far as the end of the goal's stream, so that it finds the next once it has turned. If it
-//! needs more of the link than that, it reads on. The next stream's blocks are then lost, as any that it misses are.
+//! reports by a preview of that plan. It reads each relay only as far as the end of the goal's stream, so that it finds the
+//! next once it has turned. If it needs more of the link than that, it reads on, and those blocks are lost like any others.
 
-use std::mem;
+use std::time::Duration;
 
 use reshuffle_marks::mark;
-use reshuffle_node::{Outbox, Time};
+use reshuffle_node::{Outbox, Time, machine::ms};
 use reshuffle_plan::SEGMENTS;
 use reshuffle_wire::control::{GoalId, GoalProgress, RunOnProgress};
 
@@ -15,7 +15,11 @@ use super::Worker;
 use crate::{
     cache::SampleCache,
     epoch::{EpochState, ReadySlice},
+    tasks::Preview,
 };
+
+/// A worker that keeps up is ready by then, and a preview would only delay its plan.
+const PREVIEW_AFTER: Duration = ms(20);
 
 /// What the master has said since its last directive.
 #[derive(Default)]
@@ -25,6 +29,9 @@ pub(super) struct RunOn {
     /// Whether the goal's own stream is over. While the worker is ahead, its receiver follows the next.
     pub is_stream_over: bool,
     is_behind: bool,
+    preview_at: Option<Time>,
+    /// Present once the needs by a preview have been queued.
+    previewed_limit: Option<u32>,
 }
 
 impl Worker {
@@ -83,29 +90,53 @@ impl Worker {
     }
 
     /// Holds the next stream back at the relays while this worker is behind, and otherwise lets it in. Call it once
-    /// all requests of this turn have gone out. Returns whether it let anything in.
-    pub(super) fn hold_the_next_stream(&mut self, now: Time, out: &mut Outbox) -> bool {
+    /// all requests of this turn have gone out. Returns when to call it again.
+    pub(super) fn hold_the_next_stream(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
         let is_asked_for = self.run_on.next.is_some() && self.trainers_ask_for_the_goal();
-        let (Some(state), Some(cache)) = (&self.state, self.storage.cache_mut()) else { return false };
+        let (state, cache) = self.state.as_mut().zip(self.storage.cache_mut())?;
         let is_behind = is_asked_for
             && !state.is_ahead()
             && state.is_in_effect()
             && self.receiver.awaits_only_its_backlog(cache);
-        if mem::replace(&mut self.run_on.is_behind, is_behind) && !is_behind && !state.is_ahead() {
-            mark!("a worker that is behind gives the next stream up");
-            self.run_on.next = None;
+        let run_on = &mut self.run_on;
+        if is_behind && !run_on.is_behind {
+            run_on.preview_at = Some(now + PREVIEW_AFTER);
+        } else if run_on.is_behind && !is_behind {
+            run_on.preview_at = None;
+            if !state.is_ahead() {
+                mark!("a worker that is behind gives the next stream up", run_on.previewed_limit.is_some());
+                run_on.next = None;
+            }
         }
-        self.receiver.upstream.hold_the_next_stream(now, is_behind, cache, out)
+        run_on.is_behind = is_behind;
+        if run_on.preview_at.take_if(|at| now >= *at).is_some() {
+            state.begin_preview(cache, &mut self.pool);
+        }
+        let has_let_in = self.receiver.upstream.hold_the_next_stream(now, is_behind, cache, out);
+        has_let_in.then_some(now).or(run_on.preview_at)
+    }
+
+    pub(super) fn finish_preview(&mut self, preview: Preview) {
+        let (Some(state), Some(cache)) = (&mut self.state, self.storage.cache()) else { return };
+        let next = self.run_on.next.filter(|_| self.run_on.is_behind);
+        if let Some((plan, next)) = state.finish_preview(preview).zip(next) {
+            let (needs, segment_limit) = cache.policy.needs_by(&plan);
+            if segment_limit > 0 {
+                self.needs.tell_ahead(next, needs);
+                self.run_on.previewed_limit = Some(segment_limit);
+            }
+        }
     }
 
     pub(super) fn run_on_progress(&self) -> Option<RunOnProgress> {
         let goal = self.run_on.next?;
-        if self.needs.sent_for() == Some(goal) {
-            return Some(RunOnProgress::Turned { goal, segment_limit: self.needs.segment_limit() });
-        }
-        // One that is ready will tell its own needs in a moment, and those are worth the wait.
-        let is_ready = self.storage.cache().is_some_and(SampleCache::is_ready);
-        (self.run_on.is_behind && !is_ready).then_some(RunOnProgress::Behind { goal })
+        let segment_limit = match self.needs.sent_for() == Some(goal) {
+            true => self.needs.segment_limit(),
+            false => {
+                self.run_on.previewed_limit.filter(|_| self.run_on.is_behind && !self.needs.has_unsent())?
+            }
+        };
+        Some(RunOnProgress { goal, segment_limit })
     }
 
     /// The progress towards the goal, if the worker is ahead of it.

@@ -18,6 +18,7 @@ mod holders;
 mod keepers;
 mod list;
 mod plan;
+mod preview;
 mod serve;
 mod task;
 mod tiles;
@@ -34,6 +35,7 @@ pub use self::{
         Begun, ComingSlice, EpochPlan, ExchangePlan, PlanOutcome, PlanTask, Planner, SlicePlan, Source,
         Target, ValidationPart,
     },
+    preview::{Preview, PreviewTask},
     serve::{ServeTask, Served},
     task::{
         CacheDone, DiskPool, Done, InlinePool, LaneDisk, MOST_SERVES, MOST_SWEEP_READS, MOST_WIDTH, Priority,

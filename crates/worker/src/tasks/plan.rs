@@ -379,7 +379,7 @@ impl PlanTask {
         Some(Begun { all_before, others: others.map(|&(position, _)| position).collect(), open_round_start })
     }
 
-    fn validation(&self) -> Vec<ValidationPart> {
+    pub(super) fn validation(&self) -> Vec<ValidationPart> {
         let Target { release, members, .. } = &self.target;
         let released = release.as_ref().map(|release| &release.members).filter(|&it| it != members);
         let part = |members: &Membership| {
@@ -583,7 +583,7 @@ impl PlanTask {
         })
     }
 
-    fn share(&mut self, coming: Option<&SlicePlan>) -> Result<Share, String> {
+    pub(super) fn share(&mut self, coming: Option<&SlicePlan>) -> Result<Share, String> {
         let Target { release, members, goal, .. } = &self.target;
         if let Some(release) = release {
             self.check_memory(&release.members, Stream::Step)?;
@@ -645,7 +645,7 @@ impl PlanTask {
         Some(xors)
     }
 
-    fn budget(&mut self) -> Budget {
+    pub(super) fn budget(&mut self) -> Budget {
         let members = &self.target.members;
         match members.index_of(&self.worker).filter(|_| self.spec.grid.is_some()) {
             Some(worker) => self.planner.layout_for(&self.spec, members).budget(self.disk, worker),

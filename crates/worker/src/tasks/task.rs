@@ -16,6 +16,7 @@ use super::{
     holders::HoldersTask,
     list::{ListTask, Listed},
     plan::{PlanOutcome, PlanTask, Planner},
+    preview::{Preview, PreviewTask},
     serve::{ServeTask, Served},
     whole_cache::{OpenTask, TurnTask},
 };
@@ -56,6 +57,7 @@ pub enum Task {
     Turn(Box<TurnTask>),
     Plan(Box<PlanTask>),
     Recall(Box<PlanTask>),
+    Preview(Box<PreviewTask>),
     Foresee(Box<ForeseeTask>),
     FindHolders(Box<HoldersTask>),
     Decode(DecodeTask),
@@ -77,6 +79,7 @@ pub enum Done {
     Turn(Box<TurnTask>),
     Plan(Box<PlanOutcome>),
     Recall(Box<Planner>),
+    Preview(Box<Preview>),
     Foresee(Box<Foreseen>),
     FindHolders(Box<HoldersTask>),
     Cache(CacheDone),
@@ -111,7 +114,7 @@ impl Task {
 
     /// Whether it makes tables of all the samples of a slice.
     pub fn makes_long_tables(&self) -> bool {
-        matches!(self, Self::Open(_) | Self::Turn(_) | Self::Plan(_) | Self::Foresee(_))
+        matches!(self, Self::Open(_) | Self::Turn(_) | Self::Plan(_) | Self::Preview(_) | Self::Foresee(_))
     }
 
     /// As [`Self::run`], for a thread that can `send` a message on a link. That spares the loop an answer to a peer.
@@ -130,6 +133,7 @@ impl Task {
             Self::Turn(task) => Done::Turn(task.run()),
             Self::Plan(task) => Done::Plan(Box::new(task.run())),
             Self::Recall(task) => Done::Recall(Box::new(task.recall())),
+            Self::Preview(task) => Done::Preview(Box::new(task.run())),
             Self::Foresee(task) => Done::Foresee(Box::new(task.run())),
             Self::FindHolders(task) => Done::FindHolders(task.run()),
             Self::Decode(task) => Done::Cache(CacheDone::Decode(task.run(disk))),

@@ -38,7 +38,12 @@ impl Access {
 
     fn of_task(task: &Task) -> Option<Self> {
         match task {
-            Task::Plan(_) | Task::Recall(_) | Task::Foresee(_) | Task::FindHolders(_) | Task::Turn(_) => None,
+            Task::Plan(_)
+            | Task::Recall(_)
+            | Task::Preview(_)
+            | Task::Foresee(_)
+            | Task::FindHolders(_)
+            | Task::Turn(_) => None,
             Task::Decode(_) => Some(Self::Decode),
             Task::Check(..) => Some(Self::Check),
             Task::List(..) => Some(Self::List),
@@ -52,7 +57,12 @@ impl Access {
 
     fn of_outcome(done: &Done) -> Option<Self> {
         match done {
-            Done::Plan(_) | Done::Recall(_) | Done::Foresee(_) | Done::FindHolders(_) | Done::Turn(_) => None,
+            Done::Plan(_)
+            | Done::Recall(_)
+            | Done::Preview(_)
+            | Done::Foresee(_)
+            | Done::FindHolders(_)
+            | Done::Turn(_) => None,
             Done::Cache(CacheDone::Decode(_)) => Some(Self::Decode),
             Done::Cache(CacheDone::Check(..)) => Some(Self::Check),
             Done::List(..) => Some(Self::List),
