@@ -50,6 +50,7 @@ mod run;
 mod scenario;
 mod shards;
 mod split;
+mod stragglers;
 mod takedowns;
 mod trace;
 mod upgrade;
@@ -73,5 +74,6 @@ pub use self::{
         FIRST_VALIDATION_SEED,
     },
     shards::FIRST_FILE_ORDER_SEED,
+    stragglers::FIRST_STRAGGLERS_SEED,
     takedowns::FIRST_TAKEDOWNS_SEED,
 };

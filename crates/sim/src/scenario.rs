@@ -119,6 +119,8 @@ pub struct Scenario {
     /// Only one fault is injected, in the second epoch or later, so what it takes from the senders can be judged.
     pub has_one_loss: bool,
     pub slow_sender: Option<usize>,
+    /// Workers take turns at having a slow port.
+    pub has_stragglers: bool,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -190,6 +192,7 @@ impl Scenario {
             FIRST_FILE_ORDER_SEED.. => {
                 return Self::draw_job(seed - FIRST_FILE_ORDER_SEED + FIRST_PEERS_SEED);
             }
+            crate::FIRST_STRAGGLERS_SEED.. => return Self::stragglers(random),
             FIRST_LARGE_BURSTS_SEED.. => return Self::large_bursts(random),
             FIRST_SLOW_SENDER_SEED.. => return Self::slow_sender(random),
             FIRST_REFILL_SEED.. => return Self::one_loss(random),
@@ -302,6 +305,7 @@ impl Scenario {
             stalling_workers: 0,
             has_one_loss: false,
             slow_sender: None,
+            has_stragglers: false,
             masters: 1,
             shares_a_ledger: true,
             job: None,

@@ -245,9 +245,14 @@ impl World {
         }
         // Like the shell, it may leave some of what has arrived for after the next poll.
         let batch = if self.random.one_in(4) { self.random.below(4) } else { usize::MAX };
+        let mut last_read = None;
         for _ in 0..batch {
-            let next = self.next_to_read(host).and_then(|at| self.processes.get_mut(&host)?.inbox.remove(at));
-            let Some((end, packet)) = next else { break };
+            let at = self.read_beyond(host, last_read).or_else(|| self.next_to_read(host));
+            let Some((end, packet)) = at.and_then(|at| self.processes.get_mut(&host)?.inbox.remove(at))
+            else {
+                break;
+            };
+            last_read = Some(end);
             let Some(link) = *self.network.link(end) else { continue };
             let place = self.processes[&host].place_of(link);
             if let Packet::Message(body) = packet {
@@ -286,6 +291,12 @@ impl World {
         let has_more = self.next_to_read(host).is_some();
         self.wake(host, if has_more { now } else { wake });
         Ok(())
+    }
+
+    /// One read of the shell may bring several messages, and all are delivered, though the first made the process stop reading.
+    fn read_beyond(&self, host: Host, last_read: Option<End>) -> Option<usize> {
+        let last_read = last_read.filter(|_| self.scenario.has_stragglers)?;
+        self.processes.get(&host)?.inbox.iter().position(|&(end, _)| end == last_read)
     }
 
     /// The place in the inbox of the first packet on a link that the process reads from.
@@ -385,6 +396,7 @@ impl World {
         self.cut_off_if_releasing(end, &body);
         self.restart_all_if_evicting();
         self.delay_a_slow_owner(end, body.len());
+        self.delay_a_straggler(end, body.len());
         if let Some(body) = self.as_a_bad_peer_sends(end, body) {
             self.transmit(end.other(), Packet::Message(body));
         }

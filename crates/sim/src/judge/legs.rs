@@ -68,7 +68,11 @@ impl LegWatch {
         self.read.extend(drawn);
 
         let least_bytes = corpus.bytes_of(&self.read) + spec.sizes.validation_bytes();
-        let due_bytes = if has_peers { self.unkept_bytes } else { self.planned.values().sum() };
+        let due_bytes = if has_peers {
+            self.unkept_bytes
+        } else {
+            self.planned.range(..=(epoch, Leg::END)).map(|it| it.1).sum()
+        };
         let most_bytes = due_bytes + due_bytes / FETCHED_DIVISOR + spec.sizes.validation_bytes();
         let most_bytes = most_bytes + most_bytes_fetched_early;
         ensure!(

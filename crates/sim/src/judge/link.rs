@@ -13,7 +13,7 @@ use reshuffle_wire::{
     message::{self, LENGTH_BYTES},
     multicast::{CONNECTION_MTU, connection_wire_bytes, datagram_wire_bytes},
     pool::Pool,
-    relay::{FromRelay, ToRelay},
+    relay::{FromRelay, Purpose, ToRelay},
     repair::Assembler,
 };
 
@@ -43,6 +43,11 @@ pub struct LinkWatch {
     /// What senders sent straight to workers, by the serial of the coming release as each last heard it.
     pub payload_by_serial: BTreeMap<u64, u64>,
     pub serials: BTreeMap<Host, u64>,
+    /// The serial that each sender has last named to each relay, and that of the last period that has ended.
+    counted_towards: BTreeMap<End, u64>,
+    closed_serial: u64,
+    /// Of the payload and the link's bytes since that: what has run on into the period after the open one.
+    run_on_bytes: (u64, u64),
     /// How many blocks have carried those.
     pub blocks: u64,
     /// What lost datagrams took on the wire as they were sent again over a connection, once for each worker.
@@ -76,6 +81,9 @@ impl LinkWatch {
             payload_bytes,
             payload_by_serial: BTreeMap::new(),
             serials: BTreeMap::new(),
+            counted_towards: BTreeMap::new(),
+            closed_serial: 0,
+            run_on_bytes: (0, 0),
             blocks: 0,
             resent_bytes: 0,
             resent: BTreeSet::new(),
@@ -122,7 +130,16 @@ impl LinkWatch {
                 Ok((ToRelay::Burst(envelope), _)) => {
                     self.payload_bytes += u64::from(envelope.payload_bytes);
                     self.blocks += 1;
+                    let has_run_on = self.counted_towards.get(&from) > Some(&(self.closed_serial + 1));
+                    if has_run_on && envelope.purpose == Purpose::Stream {
+                        self.run_on_bytes.0 += u64::from(envelope.payload_bytes);
+                        self.run_on_bytes.1 += (LENGTH_BYTES + body.len()) as u64;
+                    }
                     true
+                }
+                Ok((ToRelay::CountTowards { serial }, _)) => {
+                    self.counted_towards.insert(from, serial);
+                    false
                 }
                 _ => false,
             },
@@ -175,9 +192,12 @@ impl LinkWatch {
     pub fn close_period(&mut self, peers: &mut PeerWatch, slices: &mut Slices) -> Verdict {
         let Some(release) = self.open.take() else { return Ok(()) };
         let peer_bytes = peers.close_period();
-        let payload_bytes = self.payload_bytes - self.payload_by_release.last().unwrap_or(&0);
-        self.payload_by_release.push(self.payload_bytes);
-        let link_bytes = std::mem::take(&mut self.link_bytes);
+        let (run_on_payload_bytes, run_on_link_bytes) = std::mem::take(&mut self.run_on_bytes);
+        let all_payload_bytes = self.payload_bytes - run_on_payload_bytes;
+        let payload_bytes = all_payload_bytes - self.payload_by_release.last().unwrap_or(&0);
+        self.payload_by_release.push(all_payload_bytes);
+        let link_bytes = std::mem::replace(&mut self.link_bytes, run_on_link_bytes) - run_on_link_bytes;
+        self.closed_serial = release.serial;
         let last = self.last.replace(release.clone());
         if !self.is_faultless {
             return Ok(());
@@ -185,7 +205,7 @@ impl LinkWatch {
         if let Some(legs) = &mut self.legs {
             return legs.check(
                 &release,
-                self.payload_bytes,
+                all_payload_bytes,
                 self.most_bytes_fetched_early,
                 self.has_peers,
                 slices,

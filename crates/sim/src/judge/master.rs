@@ -39,12 +39,13 @@ struct Conversation {
     goal: Option<Goal>,
     coming: Option<Portion>,
     report: WorkerReport,
-    needs: Option<(GoalId, Needs)>,
+    /// The last for each goal.
+    needs: BTreeMap<GoalId, Needs>,
 }
 
 impl Conversation {
     fn vouches(&self, goal: GoalId, needs: &Needs) -> bool {
-        self.needs.as_ref().is_some_and(|(id, said)| *id == goal && said == needs)
+        self.needs.get(&goal) == Some(needs)
     }
 
     fn has_acknowledged(&self, release: &Release) -> bool {
@@ -66,7 +67,7 @@ impl MasterWatch {
                 }
             }
             ToMaster::Worker(report) => conversation.report = report,
-            ToMaster::Needs { goal, needs } => conversation.needs = Some((goal, needs)),
+            ToMaster::Needs { goal, needs } => drop(conversation.needs.insert(goal, needs)),
             _ => {}
         }
     }

@@ -210,8 +210,14 @@ impl Judge {
                 if let Order::RelayAssignment(assignment) = &message.order {
                     self.link.serials.insert(host, assignment.serial);
                 }
+                let is_admitted = self.fence.admits(at, &message);
+                if let (true, Host::Worker(worker), &Order::RunOn { goal, next }) =
+                    (is_admitted, host, &message.order)
+                {
+                    self.workers[worker].runs_on(goal, next);
+                }
                 if let (true, Host::Worker(worker), Order::Direct(directive)) =
-                    (self.fence.admits(at, &message), host, &message.order)
+                    (is_admitted, host, &message.order)
                 {
                     directive.goal.inspect(|goal| self.peers.obeys(host, goal.id));
                     let entry = directive.record.as_ref().and_then(|patch| self.records.get(patch.number()));

@@ -18,8 +18,8 @@ use reshuffle_plan::{Arrival, Epoch, JobSpec, Membership, Needs, Portion, Sample
 use reshuffle_wire::{
     ballot::FromHolder,
     control::{
-        BallotNumber, Directive, EarlyStart, EffectiveLaunch, Goal, Release, RoleInfo, Term, ToMaster,
-        WorkerReport,
+        BallotNumber, Directive, EarlyStart, EffectiveLaunch, Goal, GoalId, Release, RoleInfo, Term,
+        ToMaster, WorkerReport,
     },
     local::{Entry, Holding, Lease, Refusal, Request, Response, SliceHeader},
     message,
@@ -84,6 +84,8 @@ struct Knowledge {
     /// Each release that it has been told of, with the first record that had it.
     told: Vec<(Release, BallotNumber)>,
     goal: Option<Goal>,
+    /// The stream that the link has run on into, since that goal was set.
+    run_on: Option<Goal>,
     coming_portion: Option<Portion>,
     /// An earlier release whose slice trainers may still read, since not all have asked for another; and its size.
     held_over: Option<(Release, u64)>,
@@ -238,6 +240,7 @@ impl WorkerWatch {
                 self.disk.heard_of_a_release();
             }
         }
+        known.run_on.take_if(|_| known.goal != goal);
         (known.goal, known.acknowledged) = (goal, false);
         let released = known.release.as_ref().map_or(roster, |release| &release.members);
         let is_overruled = known.release.as_ref().is_some_and(|release| known.launch.overrules(release));
@@ -250,6 +253,12 @@ impl WorkerWatch {
         known.coming_portion = coming;
         known.follow_the_ranks(self.setup.ranks);
         self.set_budget(is_new_release || divides_anew, slices)
+    }
+
+    pub fn runs_on(&mut self, goal: GoalId, next: GoalId) {
+        if let Some(goal) = self.process.goal.filter(|it| it.id == goal) {
+            self.process.run_on = Some(Goal { id: next, epoch: goal.epoch + 1, ..goal });
+        }
     }
 
     fn set_budget(&mut self, is_new_plan: bool, slices: &mut Slices) -> Verdict {
@@ -351,7 +360,10 @@ impl WorkerWatch {
                 self.course.greets(name, &info.course)
             }
             ToMaster::Worker(report) => self.reported(now, report, slices),
-            ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
+            ToMaster::Needs { goal, needs } => match self.process.run_on.filter(|it| it.id == *goal) {
+                Some(next) => self.check_needs_ahead(next, needs, slices),
+                None => self.check_needs(needs, slices),
+            },
             ToMaster::Vote(vote) => self.voted(vote),
             _ => Ok(()),
         }
@@ -414,7 +426,8 @@ impl WorkerWatch {
             );
         }
         let is_ready = report.progress.is_some_and(|progress| progress.ready.is_some());
-        if !std::mem::replace(&mut known.acknowledged, is_ready) && is_ready {
+        // A worker that is ahead writes and frees while it waits, so each of its reports is a new claim.
+        if (!std::mem::replace(&mut known.acknowledged, is_ready) || report.run_on.is_some()) && is_ready {
             self.disk.check_read_back(known.vouched_for(), "acknowledged")?;
             let part =
                 known.validation.samples().into_iter().filter(|&it| !self.disk.was_damaged_at_the_start(it));
@@ -485,6 +498,19 @@ impl WorkerWatch {
             ensure!(again.is_empty(), "promise 4: {name} has samples {again:?} sent again");
         }
         self.check_side_information(&arrivals, needs)
+    }
+
+    /// A worker that is behind has yet to get some of the grid's records, whose packets do not depend on them.
+    fn check_needs_ahead(&mut self, next: Goal, needs: &Needs, slices: &mut Slices) -> Verdict {
+        let roster = self.process.roster.as_ref().ok_or("a goal came before any roster")?;
+        let index = roster.index_of(&self.name).ok_or("a worker that is no member has needs")?;
+        match slices.spec.grid {
+            None => self.check_side_information(&slices.arrivals(next, roster, index), needs),
+            Some(_) if self.process.acknowledged => {
+                self.check_records(next, slices.share(next, roster, index, &self.disk.durable_records()))
+            }
+            Some(_) => Ok(()),
+        }
     }
 
     /// Where no disk has a fault or lacks room, what is durable must be enough to decode the whole coming slice.

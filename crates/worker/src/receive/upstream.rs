@@ -13,6 +13,7 @@
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_marks::mark;
 use reshuffle_node::{
     LinkId, Outbox, Time,
     backlog::{self, Backlog},
@@ -446,6 +447,7 @@ impl Transport for Upstream {
             return self.receive_multicast(now, body.share(), cache, out);
         }
         if self.holds(link) {
+            mark!("a block of the next stream has been read too soon");
             return self.put_off.push((link, body));
         }
         let Some(connection) = self.links.heard(now, link) else { return };

@@ -1,0 +1,99 @@
+//! Jobs under a cap whose workers take turns at having a slow port, so that the link runs on for much of the time.
+
+use std::time::Duration;
+
+use reshuffle_plan::SchemeKind;
+
+use crate::{
+    corpus::MemoryCorpus,
+    faults::Fault,
+    judge::{Verdict, ensure},
+    network::{End, Host},
+    random::Random,
+    scenario::{FaultMix, Scenario},
+    trace::Trace,
+    world::World,
+};
+
+/// From here on, some workers are behind at the end of most streams. One job in four has no fault besides.
+pub const FIRST_STRAGGLERS_SEED: u64 = 27_000_000_000;
+
+/// About what a step of `ring` takes at the cap.
+const STEP: Duration = Duration::from_secs(2);
+
+/// A worker that is behind works its room out from rough sizes, and may give up a copy or two for that.
+const EXTRA_BYTES_DIVISOR: u64 = 50;
+
+impl Scenario {
+    pub fn stragglers(random: &mut Random) -> Self {
+        use Fault::*;
+        let members = if random.one_in(20) { 17 } else { 5 + random.below(4) };
+        let is_calm = random.one_in(4);
+        let sizes = if is_calm { 2000..random.pick(&[2001, 3000]) } else { 100..random.pick(&[101, 400]) };
+        let sizes = (0..members * 30 + random.below(20)).map(|_| random.within(sizes.clone())).collect();
+        let mut scenario = Self::plain(MemoryCorpus::new(sizes, u32::MAX), members, random);
+        let step_bits = 8 * (scenario.spec.sizes.bytes() / 6 + 60 * scenario.spec.sizes.samples());
+        scenario.link.bits_per_second = Some(step_bits / STEP.as_secs());
+        scenario.spec.spare = random.pick(&[2.0, 2.5, 3.0]);
+        scenario.longest_training = random.millis(20..600);
+        scenario.has_stragglers = true;
+        if is_calm {
+            return scenario;
+        }
+        scenario.members -= random.below(2);
+        scenario.spec.scheme =
+            if random.one_in(4) { random.pick(&SchemeKind::ALL) } else { SchemeKind::Ring };
+        scenario.link.loss.rate = if random.one_in(16) { 0.05 } else { 0.0 };
+        let slice_bytes = scenario.spec.sizes.bytes() / scenario.members as u64;
+        match random.below(8) {
+            0 => scenario.workers[0].own_spare = Some(random.pick(&[0.0, 1.0])),
+            1 => scenario.workers[0].disk_bytes = Some(slice_bytes * random.pick(&[11, 20, 33]) / 10),
+            _ => {}
+        }
+        let likeliest = [KillMaster, KillTrainer, KillTrainer, Kill, Reset, FlipBytes, Wipe, Leave, Join];
+        let mut faults = Vec::from_iter((0..random.below(4)).map(|_| random.pick(&Fault::ALL)));
+        faults.push(random.pick(&likeliest));
+        Self {
+            fault_mix: FaultMix::Random,
+            faults,
+            masters: random.pick(&[1, 2]),
+            shares_a_ledger: random.one_in(2),
+            disks_lag: random.one_in(4),
+            evict_after: Duration::from_secs(random.pick(&[4, 3600, 3600])),
+            fault_gap: random.millis(500..6000),
+            faults_last: (Duration::from_secs(60), 7),
+            ..scenario
+        }
+    }
+}
+
+impl World {
+    /// Between two releases, about one worker in five takes two to three steps' time for what a step brings it.
+    pub fn delay_a_straggler(&mut self, from: End, bytes: usize) {
+        let Scenario { has_stragglers: true, members, relays, ref spec, .. } = self.scenario else { return };
+        let (Host::Relay(_), Host::Worker(worker)) = (from.host, from.peer) else { return };
+        let random = &mut Random::new(spec.seed ^ self.releases() << 8 ^ worker as u64, "stragglers");
+        if self.releases() > 0 && random.one_in(5) {
+            let intake_bytes = (spec.sizes.bytes() + 100 * spec.sizes.samples()) / (members * relays) as u64;
+            let takes = STEP.mul_f64(random.pick(&[2.0, 3.0]) * bytes as f64 / intake_bytes as f64);
+            self.network.slow_down(self.now, from.other(), takes);
+        }
+    }
+
+    /// With no cap the link never runs on, so that job's bytes are the measure.
+    pub fn check_what_stragglers_cost(&self, seed: u64) -> Verdict {
+        let mut scenario = Scenario { has_stragglers: false, ..self.scenario.clone() };
+        scenario.link.bits_per_second = None;
+        let (mut plain, totals) =
+            (World::new(scenario, seed, Trace::default()), &self.judge.link.payload_by_release);
+        let has_caught_up = |it: &World| it.judge.link.payload_by_release.len() >= totals.len();
+        ensure!(plain.run_until(self.now, has_caught_up)?, "stuck: the job is slower without its cap");
+        let [sent, needed] =
+            [totals, &plain.judge.link.payload_by_release].map(|it| it[totals.len() - 1] - it[0]);
+        ensure!(
+            sent <= needed + needed / EXTRA_BYTES_DIVISOR,
+            "stragglers: steps took {sent} bytes of packets, and {needed} where the link did not run on"
+        );
+        Ok(())
+    }
+}
