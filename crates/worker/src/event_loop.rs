@@ -211,7 +211,7 @@ impl Worker {
             state.goal = None;
         }
         self.needs.restart(now, None);
-        self.run_on = RunOn::default();
+        self.run_on.forget_orders();
         self.checkpoint_sent = None;
         self.trainers.record_check.note_new_master();
         // Let the last master's stream arrive first, or this one would be asked to send it again.
@@ -290,7 +290,8 @@ impl Worker {
             let bytes = mem::take(&mut self.receiver.peers.received_bytes);
             self.receiver.peers.last_received_bytes = (bytes > 0).then_some((open_serial, bytes));
         }
-        let (next, goal) = (mem::take(&mut self.run_on).next, state.goal_to_report_on());
+        let (next, goal) = (self.run_on.next, state.goal_to_report_on());
+        self.run_on.forget_orders();
         if !was_foreseen || next != goal {
             self.receiver.expect_stream();
             self.needs.restart(now, goal);

@@ -14,7 +14,9 @@ impl Director {
         {
             return Vec::new();
         }
-        let is_behind = |report: &ErasureReport| report.serial != serial;
+        // The link runs on only if the next release has the same drops due.
+        let sent_for = self.sending().map(|delivery| delivery.serial);
+        let is_behind = |report: &ErasureReport| report.serial != serial && Some(report.serial) != sent_for;
         let senders = self.senders().filter(|(_, report)| report.erasure.as_ref().is_none_or(is_behind));
         let workers =
             self.members().filter(|(_, slot)| slot.report.iter().flat_map(|it| &it.erasure).any(is_behind));

@@ -4,7 +4,7 @@
 //! reports by a preview of that plan. It reads each relay only as far as the end of the goal's stream, so that it finds the
 //! next once it has turned. If it needs more of the link than that, it reads on, and those blocks are lost like any others.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use reshuffle_marks::mark;
 use reshuffle_node::{Outbox, Time, machine::ms};
@@ -21,17 +21,24 @@ use crate::{
 /// A worker that keeps up is ready by then, and a preview would only delay its plan.
 const PREVIEW_AFTER: Duration = ms(20);
 
-/// What the master has said since its last directive.
 #[derive(Default)]
 pub(super) struct RunOn {
     /// The id of the next stream's goal, unless this worker has given that up.
     pub next: Option<GoalId>,
     /// Whether the goal's own stream is over. While the worker is ahead, its receiver follows the next.
     pub is_stream_over: bool,
+    /// Whether it holds the next stream back at the relays.
     is_behind: bool,
     preview_at: Option<Time>,
     /// Present once the needs by a preview have been queued.
     previewed_limit: Option<u32>,
+}
+
+impl RunOn {
+    /// For a new master or directive. What is held at the relays stays there, since the next stream will be the same.
+    pub fn forget_orders(&mut self) {
+        *self = Self { is_behind: self.is_behind, ..Self::default() };
+    }
 }
 
 impl Worker {
@@ -41,6 +48,7 @@ impl Worker {
 
     pub(super) fn expect_the_next_stream(&mut self, now: Time, next: GoalId) {
         (self.run_on.next, self.run_on.is_stream_over) = (Some(next), true);
+        self.run_on.preview_at = Some(now + PREVIEW_AFTER);
         if self.is_ahead() {
             mark!("a worker that is ahead is named another next stream");
             self.needs.restart(now, Some(next));
@@ -54,7 +62,9 @@ impl Worker {
 
     /// Call it after the report. Returns whether the worker has turned.
     pub(super) fn turn_ahead_if_due(&mut self, now: Time) -> bool {
-        let Some(next) = self.run_on.next.filter(|_| !self.is_ahead()) else { return false };
+        if self.is_ahead() || (self.run_on.next.is_none() && !self.run_on.is_behind) {
+            return false;
+        }
         let progress = self.last_report.progress.filter(|it| Some(it.goal) == self.goal_id());
         let Some(GoalProgress { slice_samples: samples, ready: Some(moved_bytes), .. }) = progress else {
             return false;
@@ -63,10 +73,11 @@ impl Worker {
             && self.state.as_mut().is_some_and(|state| state.turn_ahead(ReadySlice { samples, moved_bytes }));
         if has_turned {
             mark!("a worker that was behind turns ahead", self.run_on.is_behind);
+            mark!("a worker turns ahead to what it held under the last master", self.run_on.next.is_none());
             self.receiver.expect_stream();
-            self.needs.restart(now, Some(next));
+            self.needs.restart(now, self.run_on.next.or(self.goal_id()));
         } else {
-            self.run_on.next = None;
+            (self.run_on.next, self.run_on.is_behind) = (None, false);
         }
         has_turned
     }
@@ -92,28 +103,26 @@ impl Worker {
     /// Holds the next stream back at the relays while this worker is behind, and otherwise lets it in. Call it once
     /// all requests of this turn have gone out. Returns when to call it again.
     pub(super) fn hold_the_next_stream(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
-        let is_asked_for = self.run_on.next.is_some() && self.trainers_ask_for_the_goal();
+        let has_probed = self.run_on.is_behind || self.run_on.next.is_some() && self.receiver.has_probed();
+        let is_asked_for = has_probed && self.trainers_ask_for_the_goal();
         let (state, cache) = self.state.as_mut().zip(self.storage.cache_mut())?;
         let is_behind = is_asked_for
             && !state.is_ahead()
             && state.is_in_effect()
             && self.receiver.awaits_only_its_backlog(cache);
         let run_on = &mut self.run_on;
-        if is_behind && !run_on.is_behind {
-            run_on.preview_at = Some(now + PREVIEW_AFTER);
-        } else if run_on.is_behind && !is_behind {
-            run_on.preview_at = None;
-            if !state.is_ahead() {
-                mark!("a worker that is behind gives the next stream up", run_on.previewed_limit.is_some());
-                run_on.next = None;
-            }
+        if mem::replace(&mut run_on.is_behind, is_behind) && !is_behind && !state.is_ahead() {
+            mark!("a worker that is behind gives the next stream up", run_on.previewed_limit.is_some());
+            run_on.next = None;
         }
-        run_on.is_behind = is_behind;
-        if run_on.preview_at.take_if(|at| now >= *at).is_some() {
+        if run_on.preview_at.take_if(|at| is_behind && now >= *at).is_some() {
             state.begin_preview(cache, &mut self.pool);
         }
         let has_let_in = self.receiver.upstream.hold_the_next_stream(now, is_behind, cache, out);
-        has_let_in.then_some(now).or(run_on.preview_at)
+        if is_behind && run_on.next.is_some() {
+            self.receiver.upstream.ask_for_patience(now, out);
+        }
+        has_let_in.then_some(now).or(run_on.preview_at.filter(|_| is_behind))
     }
 
     pub(super) fn finish_preview(&mut self, preview: Preview) {

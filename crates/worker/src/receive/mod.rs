@@ -183,11 +183,14 @@ impl Receiver {
         self.stream = StreamPhase::Ending;
     }
 
-    /// Whether the stream is over, and by all that is known, what relays hold of it will make the slice whole.
+    /// Whether the stream is over, and the relays have been asked to say when all of it has come.
+    pub fn has_probed(&self) -> bool {
+        !matches!(self.stream, StreamPhase::Flowing | StreamPhase::Announced)
+    }
+
+    /// Whether by all that is known, what the relays hold will make the slice whole.
     pub fn awaits_only_its_backlog(&self, cache: &SampleCache) -> bool {
-        let has_probed =
-            matches!(self.stream, StreamPhase::Probing | StreamPhase::Writing(_) | StreamPhase::Ended);
-        has_probed && self.fetcher.is_idle() && !cache.plan().has_to_fetch()
+        !self.missed_much() && self.fetcher.is_idle() && !cache.plan().has_to_fetch()
     }
 
     pub fn missed_much(&self) -> bool {

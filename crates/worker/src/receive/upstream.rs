@@ -71,8 +71,9 @@ pub struct Upstream {
     plaintext: Vec<u8>,
     kind: TransportKind,
     say_busy_at: Time,
-    /// Present while the next stream is [held](Self::hold_the_next_stream): when the relays are next told so.
-    say_held_at: Option<Time>,
+    /// See [`Self::hold_the_next_stream`].
+    holds_the_next_stream: bool,
+    ask_for_patience_at: Time,
     /// What had been read from held links already.
     put_off: Vec<(LinkId, Buffer)>,
     /// Until then a relay that is off the list may only have yet to find a new master.
@@ -129,7 +130,8 @@ impl Upstream {
             plaintext: Vec::new(),
             kind: TransportKind::Relays,
             say_busy_at: Time::ZERO,
-            say_held_at: None,
+            holds_the_next_stream: false,
+            ask_for_patience_at: Time::ZERO,
             put_off: Vec::new(),
             list_is_whole_at: Time::ZERO,
         }
@@ -227,6 +229,10 @@ impl Upstream {
 
     /// Asks every relay to say when so much of the stream has arrived here.
     pub fn probe(&mut self, extent: Probe, out: &mut Outbox) {
+        // The answers to the last probe mark where the next stream begins.
+        if self.holds_the_next_stream {
+            return;
+        }
         self.last_request += 1;
         let (number, awaits_stream) = (self.last_request, extent == Probe::Queued);
         for link in self.links.confirmed() {
@@ -310,26 +316,26 @@ impl Upstream {
         cache: &mut SampleCache,
         out: &mut Outbox,
     ) -> bool {
-        if !is_held {
-            self.say_held_at = None;
-            let put_off = mem::take(&mut self.put_off);
-            let has_any = !put_off.is_empty();
-            put_off.into_iter().for_each(|(link, body)| self.receive_owned(now, link, body, cache, out));
-            return has_any;
-        }
-        let is_due = self.say_held_at.is_none_or(|at| now >= at);
-        if is_due {
-            self.say_held_at = Some(now + SAY_BUSY_EVERY);
-        }
-        for link in Vec::from_iter(self.links.confirmed().map(|link| link.id)) {
-            if self.holds(link) {
+        self.holds_the_next_stream = is_held;
+        if is_held {
+            let held = Vec::from_iter(self.links.confirmed().map(|link| link.id));
+            for link in Vec::from_iter(held.into_iter().filter(|&link| self.holds(link))) {
                 self.links.heard(now, link);
             }
-            if is_due {
-                out.send(link, &ToRelay::AwaitsItsTurn);
-            }
+            return false;
         }
-        false
+        let put_off = mem::take(&mut self.put_off);
+        let has_any = !put_off.is_empty();
+        put_off.into_iter().for_each(|(link, body)| self.receive_owned(now, link, body, cache, out));
+        has_any
+    }
+
+    /// Call it at every poll while the relays should pause the next stream rather than drop it.
+    pub fn ask_for_patience(&mut self, now: Time, out: &mut Outbox) {
+        if now >= self.ask_for_patience_at {
+            self.ask_for_patience_at = now + SAY_BUSY_EVERY;
+            self.links.confirmed().for_each(|link| _ = out.send(link.id, &ToRelay::AwaitsItsTurn));
+        }
     }
 
     /// Whether all that the link brings from here on is for the next stream, and must wait.
@@ -337,7 +343,7 @@ impl Upstream {
         let has_brought_all = |it: &Connection| {
             it.probes[Probe::Queued as usize].is_none_or(|probe| probe.has_ended(&it.assembler, None))
         };
-        self.say_held_at.is_some()
+        self.holds_the_next_stream
             && self.links.any_confirmed(|it| it.id == link && has_brought_all(&it.state))
     }
 
