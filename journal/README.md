@@ -9,6 +9,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Whole jobs, measured again for 0.3.0](whole-jobs-measured-again.md): what the rebuilt nodes changed
 - [On real machines: throughput, and faults under load](on-real-machines.md): throughput and faults on 41 machines
 - [At the reference job's rate](at-the-full-rate.md): 30 workers at 330 MB/s each, and the pauses and the dealing that left the link idle
+- [The main job, with slow machines](the-main-job-with-slow-machines.md): the period on one machine and on many, after the four changes that those runs asked for
 - [Where the time goes](where-the-time-goes.md): 240 machines against their hardware's limit, and the tails that this showed
 - [Two billion samples on 1,000 workers](two-billion-samples.md): a whole job, checked by checksums
 - [One real worker at full size](one-real-worker.md): one worker with a slice of 8 GB, and whole jobs by commit
@@ -51,6 +52,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Reading, hashing and sending in one pass](one-pass.md): what that gains, and why 100 Gbit/s is still missed
 - [Multicast, read by a second person and measured](multicast-reviewed.md): its review and its figures
 - [Workers that pass samples on](peers.md): copying from a sample's last owner
+- [Halves of a block](halves-of-a-block.md): a `grid` worker gets only the packets that it uses
 - [A cheap data path](a-cheap-data-path.md): the CPU that a byte costs
 - [TCP on many threads](tcp-on-many-threads.md): lent sockets, records in place, and blocks of one frame
 - [Vouchers](vouchers.md): checking a peer's labels without the manifest

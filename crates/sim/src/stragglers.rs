@@ -69,11 +69,13 @@ impl Scenario {
 
 impl World {
     /// Between two releases, about one worker in five takes two to three steps' time for what a step brings it.
+    /// In a job with faults that ends with those.
     pub fn delay_a_straggler(&mut self, from: End, bytes: usize) {
         let Scenario { has_stragglers: true, members, relays, ref spec, .. } = self.scenario else { return };
         let (Host::Relay(_), Host::Worker(worker)) = (from.host, from.peer) else { return };
         let random = &mut Random::new(spec.seed ^ self.releases() << 8 ^ worker as u64, "stragglers");
-        if self.releases() > 0 && random.one_in(5) {
+        let is_over = self.injection.is_over && self.scenario.fault_mix != FaultMix::None;
+        if self.releases() > 0 && !is_over && random.one_in(5) {
             let intake_bytes = (spec.sizes.bytes() + 100 * spec.sizes.samples()) / (members * relays) as u64;
             let takes = STEP.mul_f64(random.pick(&[2.0, 3.0]) * bytes as f64 / intake_bytes as f64);
             self.network.slow_down(self.now, from.other(), takes);

@@ -31,6 +31,8 @@ pub struct LinkWatch {
     /// Absent if each epoch is one pass, in one leg.
     pub legs: Option<LegWatch>,
     has_peers: bool,
+    /// The stream brings every record, and no read can come before it.
+    needs_no_fetch: bool,
     most_bytes_fetched_early: u64,
     last: Option<Release>,
     /// A release whose period has not ended, since it was early and its slices are not whole.
@@ -73,6 +75,11 @@ impl LinkWatch {
             is_faultless,
             legs: (is_faultless && !scenario.is_one_pass()).then(LegWatch::default),
             has_peers: scenario.link.peers.is_some(),
+            needs_no_fetch: is_faultless
+                && scenario.spec.grid.is_some()
+                && scenario.is_one_pass()
+                && scenario.most_bytes_fetched_early() == 0
+                && scenario.spec.sizes.validation_ids().is_empty(),
             most_bytes_fetched_early: scenario.most_bytes_fetched_early(),
             last,
             open: None,
@@ -135,6 +142,10 @@ impl LinkWatch {
                         self.run_on_bytes.0 += u64::from(envelope.payload_bytes);
                         self.run_on_bytes.1 += (LENGTH_BYTES + body.len()) as u64;
                     }
+                    ensure!(
+                        !(self.needs_no_fetch && envelope.purpose == Purpose::Fetch),
+                        "a worker fetches though there was no fault, so the stream has not brought what it uses"
+                    );
                     true
                 }
                 Ok((ToRelay::CountTowards { serial }, _)) => {

@@ -20,6 +20,8 @@ use crate::{
 
 /// A worker that keeps up is ready by then, and a preview would only delay its plan.
 const PREVIEW_AFTER: Duration = ms(20);
+/// The release may have waited only for this worker, and its ballot would queue at a slow port behind the next stream.
+const LINGER_FOR: Duration = ms(30);
 
 #[derive(Default)]
 pub(super) struct RunOn {
@@ -30,6 +32,8 @@ pub(super) struct RunOn {
     /// Whether it holds the next stream back at the relays.
     is_behind: bool,
     preview_at: Option<Time>,
+    /// It holds that stream until then, though it has turned.
+    lingers_until: Option<Time>,
     /// Present once the needs by a preview have been queued.
     previewed_limit: Option<u32>,
 }
@@ -74,6 +78,7 @@ impl Worker {
         if has_turned {
             mark!("a worker that was behind turns ahead", self.run_on.is_behind);
             mark!("a worker turns ahead to what it held under the last master", self.run_on.next.is_none());
+            self.run_on.lingers_until = self.run_on.previewed_limit.map(|_| now + LINGER_FOR);
             self.receiver.expect_stream();
             self.needs.restart(now, self.run_on.next.or(self.goal_id()));
         } else {
@@ -118,11 +123,13 @@ impl Worker {
         if run_on.preview_at.take_if(|at| is_behind && now >= *at).is_some() {
             state.begin_preview(cache, &mut self.pool);
         }
-        let has_let_in = self.receiver.upstream.hold_the_next_stream(now, is_behind, cache, out);
+        run_on.lingers_until.take_if(|until| now >= *until || !state.is_ahead());
+        let is_held = is_behind || run_on.lingers_until.is_some();
+        let has_let_in = self.receiver.upstream.hold_the_next_stream(now, is_held, cache, out);
         if is_behind && run_on.next.is_some() {
             self.receiver.upstream.ask_for_patience(now, out);
         }
-        has_let_in.then_some(now).or(run_on.preview_at.filter(|_| is_behind))
+        has_let_in.then_some(now).or(run_on.preview_at.filter(|_| is_behind)).or(run_on.lingers_until)
     }
 
     pub(super) fn finish_preview(&mut self, preview: Preview) {
