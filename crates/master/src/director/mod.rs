@@ -10,7 +10,7 @@
 //! | `early_start` | a release that does not wait for the slices, and the stream that goes on after it |
 //! | `file_order` | when a first epoch goes in the order of the corpus's files |
 //! | `legs` | an epoch that takes several streams, as with rounds |
-//! | `delivery`, `segments`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
+//! | `delivery`, `segments`, `relay_loads`, `relay_rates`, `stopwatch` | who sends which part of the stream, and how fast |
 //! | `run_on` | when the next stream begins before the release |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
@@ -35,6 +35,7 @@ mod orders;
 mod outage;
 mod pace;
 mod record;
+mod relay_loads;
 mod relay_rates;
 mod repeat;
 mod reports;
@@ -66,6 +67,7 @@ use self::{
     holdups::Holdups,
     outage::TotalOutage,
     record::Founded,
+    relay_loads::RelayLoads,
     relay_rates::RelayRates,
     waiting_senders::WaitingSenders,
 };
@@ -131,6 +133,7 @@ pub struct Director {
     courier: Courier,
 
     relays: Vec<RelayAddress>,
+    relay_loads: RelayLoads,
     relay_rates: RelayRates,
     directory: Directory,
     delivery: Option<Delivery>,
@@ -169,6 +172,7 @@ impl Director {
             movements: Vec::new(),
             courier: Courier::default(),
             relays: Vec::new(),
+            relay_loads: RelayLoads::default(),
             relay_rates: RelayRates::default(),
             directory: Directory::default(),
             delivery: None,

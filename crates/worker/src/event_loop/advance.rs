@@ -152,8 +152,8 @@ impl Worker {
         let demands = Demands {
             must_drain: self.state.as_ref()?.must_drain(),
             is_being_read: self.server.is_reading(),
-            // Nor would a hash count that is made before the release.
-            is_being_listed: self.trainers.listings.is_scanning || self.is_ahead(),
+            is_being_listed: self.trainers.listings.is_scanning,
+            may_put_off_checks: self.may_put_off_checks() || self.is_ahead(),
             ..self.demands
         };
         self.storage.cache_mut()?.poll(now, demands, &mut self.pool)

@@ -73,7 +73,9 @@ impl Worker {
         let Some(GoalProgress { slice_samples: samples, ready: Some(moved_bytes), .. }) = progress else {
             return false;
         };
-        let has_turned = self.trainers_ask_for_the_goal()
+        // Only a report that asks vouches for fresh hashes.
+        let has_turned = self.last_report.asking.is_some()
+            && self.trainers_ask_for_the_goal()
             && self.state.as_mut().is_some_and(|state| state.turn_ahead(ReadySlice { samples, moved_bytes }));
         if has_turned {
             mark!("a worker that was behind turns ahead", self.run_on.is_behind);
