@@ -19,7 +19,7 @@ use crate::{
 pub const FIRST_STRAGGLERS_SEED: u64 = 27_000_000_000;
 
 /// About what a step of `ring` takes at the cap.
-const STEP: Duration = Duration::from_secs(2);
+const STEP: Duration = Duration::from_secs(1);
 
 /// A worker that is behind works its room out from rough sizes, and may give up a copy or two for that.
 const EXTRA_BYTES_DIVISOR: u64 = 50;
@@ -35,7 +35,7 @@ impl Scenario {
         let step_bits = 8 * (scenario.spec.sizes.bytes() / 6 + 60 * scenario.spec.sizes.samples());
         scenario.link.bits_per_second = Some(step_bits / STEP.as_secs());
         scenario.spec.spare = random.pick(&[2.0, 2.5, 3.0]);
-        scenario.longest_training = random.millis(20..600);
+        scenario.longest_training = random.millis(20..400);
         scenario.has_stragglers = true;
         if is_calm {
             return scenario;
@@ -60,7 +60,7 @@ impl Scenario {
             shares_a_ledger: random.one_in(2),
             disks_lag: random.one_in(4),
             evict_after: Duration::from_secs(random.pick(&[4, 3600, 3600])),
-            fault_gap: random.millis(500..6000),
+            fault_gap: random.millis(300..4000),
             faults_last: (Duration::from_secs(60), 7),
             ..scenario
         }

@@ -34,6 +34,8 @@ impl Worker {
         self.poll_the_cache(now);
         // Trainers come before the fetches, so that what they wait for is fetched first.
         let answer_at = self.answer_trainers(now, out);
+        // A hold must end before the next stream's end is looked for, and once a fetch has gone out.
+        self.hold_the_next_stream(now, out);
         let fetch_at = self.ask_for_samples(now, out);
         let held_at = self.hold_the_next_stream(now, out);
         // The cache then starts what those two have asked of it.

@@ -107,8 +107,8 @@ impl Worker {
         }
     }
 
-    /// Holds the next stream back at the relays while this worker is behind, and otherwise lets it in. Call it once
-    /// all requests of this turn have gone out. Returns when to call it again.
+    /// Holds the next stream back at the relays while this worker is behind, and otherwise lets it in.
+    /// Returns when to call it again.
     pub(super) fn hold_the_next_stream(&mut self, now: Time, out: &mut Outbox) -> Option<Time> {
         let has_probed = self.run_on.is_behind || self.run_on.next.is_some() && self.receiver.has_probed();
         let is_asked_for = has_probed && self.trainers_ask_for_the_goal();
@@ -127,11 +127,11 @@ impl Worker {
         }
         run_on.lingers_until.take_if(|until| now >= *until || !state.is_ahead());
         let is_held = is_behind || run_on.lingers_until.is_some();
-        let has_let_in = self.receiver.upstream.hold_the_next_stream(now, is_held, cache, out);
+        self.receiver.upstream.hold_the_next_stream(now, is_held, cache, out);
         if is_behind && run_on.next.is_some() {
             self.receiver.upstream.ask_for_patience(now, out);
         }
-        has_let_in.then_some(now).or(run_on.preview_at.filter(|_| is_behind)).or(run_on.lingers_until)
+        run_on.preview_at.filter(|_| is_behind).or(run_on.lingers_until)
     }
 
     pub(super) fn finish_preview(&mut self, preview: Preview) {

@@ -308,26 +308,25 @@ impl Upstream {
     }
 
     /// Call it at every poll. While the next stream `is_held`, each link is read only until the answer to the probe for the
-    /// last one's end. Returns whether blocks have gone to the cache.
+    /// last one's end.
     pub fn hold_the_next_stream(
         &mut self,
         now: Time,
         is_held: bool,
         cache: &mut SampleCache,
         out: &mut Outbox,
-    ) -> bool {
+    ) {
         self.holds_the_next_stream = is_held;
         if is_held {
             let held = Vec::from_iter(self.links.confirmed().map(|link| link.id));
             for link in Vec::from_iter(held.into_iter().filter(|&link| self.holds(link))) {
                 self.links.heard(now, link);
             }
-            return false;
+        } else {
+            for (link, body) in mem::take(&mut self.put_off) {
+                self.receive_owned(now, link, body, cache, out);
+            }
         }
-        let put_off = mem::take(&mut self.put_off);
-        let has_any = !put_off.is_empty();
-        put_off.into_iter().for_each(|(link, body)| self.receive_owned(now, link, body, cache, out));
-        has_any
     }
 
     /// Call it at every poll while the relays should pause the next stream rather than drop it.
