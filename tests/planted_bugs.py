@@ -48,6 +48,8 @@ FIRST_SEEDS = {
     "refills": 20_000_000_000,
     "slow senders": 21_000_000_000,
     "slow relays": 22_500_000_000,
+    "stragglers": 27_000_000_000,
+    "full queues": 27_900_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
     "halves": 128_000_000_000,
@@ -62,6 +64,8 @@ THINNED = {
     "halves": 5,
     "slow senders": 20,
     "slow relays": 20,
+    "stragglers": 2,
+    "full queues": 200,
     "refills": 5,
     "slow owners": 50,
     "capped peers": 5,
@@ -112,8 +116,41 @@ RELAY_BUGS = {
         (RELAY_TRANSPORT, "self.events.extend(taken.map(", "drop(taken.map(")
     ],
 }
+RUN_ON_BUGS = {
+    "run on without a worker's own word": [
+        (
+            "master/src/director/run_on.rs",
+            "own_limit(slot).unwrap_or(0)",
+            "own_limit(slot).unwrap_or(1024)",
+        )
+    ],
+    "run on, and read the next stream while behind": [
+        (
+            "worker/src/receive/upstream.rs",
+            "self.holds_the_next_stream = is_held;",
+            "self.holds_the_next_stream = false;",
+        )
+    ],
+    "run on, and pin none of the slice that awaits its release": [
+        ("worker/src/epoch.rs", "Slice::Unplanned(_)) || self.is_ahead();", "Slice::Unplanned(_));"),
+        ("worker/src/epoch/ahead.rs", "plan.held_pinned_samples() == ahead.ready.samples", "true"),
+    ],
+    "run on, and stay ahead of trainers that went back": [
+        ("worker/src/event_loop/run_on.rs", "if is_asked_for && state.can_stay", "if state.can_stay")
+    ],
+    "run on beyond the last plan's budget": [
+        ("worker/src/cache/policy.rs", "self.plan.cap_the_budget(new.most_budget_bytes);", "")
+    ],
+    "run on, and trust hashes from before the release": [
+        ("worker/src/cache/mod.rs", "self.pipeline.checks.distrust_hashes(now);", "")
+    ],
+    "drop for a worker that awaits its turn": [
+        ("relay/src/lib.rs", "self.workers.note_wait_for_its_turn(now, link),", "{}")
+    ],
+}
 BUGS = TAKEDOWN_BUGS | {
     **RELAY_BUGS,
+    **RUN_ON_BUGS,
     "trust a sample that is decoded with a stored XOR": [
         (
             "worker/src/tasks/braid.rs",
@@ -534,6 +571,7 @@ FOR_THE_SIMULATION_ONLY = {
     "take a source's place in its rows from the present mix alone",
     "repeat no late fetch",
     *RELAY_BUGS,
+    *RUN_ON_BUGS,
     "refill from no last owner",
     "refill from senders",
     "take a slice away from trainers that have gone back to it",
@@ -582,6 +620,8 @@ ONLY_IN = {
     r"\bmix\b": "mixes",
     "late fetch": "slow senders",
     "credit|slow relay": "slow relays",
+    "^run on": "stragglers",
+    "awaits its turn": "full queues",
     "refill": "refills",
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",

@@ -77,6 +77,6 @@ pub use self::{
         FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED,
     },
     shards::FIRST_FILE_ORDER_SEED,
-    stragglers::FIRST_STRAGGLERS_SEED,
+    stragglers::{FIRST_FULL_QUEUES_SEED, FIRST_STRAGGLERS_SEED},
     takedowns::FIRST_TAKEDOWNS_SEED,
 };

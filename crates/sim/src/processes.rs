@@ -82,7 +82,9 @@ impl Scenario {
     }
 
     pub fn relay(&self, identity: Identity) -> Relay {
-        let (masters, memory) = (self.master_addresses(), Memory { bytes: u64::MAX });
+        let memory =
+            if self.has_stragglers { crate::stragglers::RELAY_MEMORY } else { Memory { bytes: u64::MAX } };
+        let masters = self.master_addresses();
         Relay::new(RelayConfig {
             job: self.job.clone(),
             address: identity.name.clone(),

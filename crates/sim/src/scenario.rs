@@ -198,6 +198,7 @@ impl Scenario {
                 return Self::draw_job(seed - FIRST_FILE_ORDER_SEED + FIRST_PEERS_SEED);
             }
             crate::FIRST_HALVES_SEED.. => return Self::with_halves(random),
+            crate::FIRST_FULL_QUEUES_SEED.. => return Self::full_queues(random),
             crate::FIRST_STRAGGLERS_SEED.. => return Self::stragglers(random),
             FIRST_SLOW_RELAY_SEED.. => return Self::slow_relays(random),
             FIRST_LARGE_BURSTS_SEED.. => return Self::large_bursts(random),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reshuffle_node::Memory;
 use reshuffle_plan::SchemeKind;
 
 use crate::{
@@ -18,6 +19,12 @@ use crate::{
 /// From here on, some workers are behind at the end of most streams. One job in four has no fault besides.
 pub const FIRST_STRAGGLERS_SEED: u64 = 27_000_000_000;
 
+/// From here on there is no fault, but syncs are slow, and the next stream would overflow the queues meanwhile.
+pub const FIRST_FULL_QUEUES_SEED: u64 = 27_900_000_000;
+
+/// So that a worker's queue is full at 8 MiB.
+pub const RELAY_MEMORY: Memory = Memory { bytes: 16 << 20 };
+
 /// About what a step of `ring` takes at the cap.
 const STEP: Duration = Duration::from_secs(1);
 
@@ -25,6 +32,24 @@ const STEP: Duration = Duration::from_secs(1);
 const EXTRA_BYTES_DIVISOR: u64 = 50;
 
 impl Scenario {
+    /// Disks have room for a whole step ahead.
+    pub fn full_queues(random: &mut Random) -> Self {
+        let mut scenario = Self::plain(MemoryCorpus::new(vec![500_000; 6 * 26], u32::MAX), 6, random);
+        scenario.link.bits_per_second = Some(2_000_000_000);
+        scenario.workers.iter_mut().for_each(|worker| worker.own_spare = Some(3.5));
+        let (longest_delay, longest_training) = (Duration::from_millis(1), Duration::from_millis(20));
+        let faults_last = (Duration::from_secs(60), 2);
+        Self {
+            has_stragglers: true,
+            disks_lag: true,
+            relays: 1,
+            longest_delay,
+            longest_training,
+            faults_last,
+            ..scenario
+        }
+    }
+
     pub fn stragglers(random: &mut Random) -> Self {
         use Fault::*;
         let members = if random.one_in(20) { 17 } else { 5 + random.below(4) };
@@ -75,7 +100,8 @@ impl World {
         let (Host::Relay(_), Host::Worker(worker)) = (from.host, from.peer) else { return };
         let random = &mut Random::new(spec.seed ^ self.releases() << 8 ^ worker as u64, "stragglers");
         let is_over = self.injection.is_over && self.scenario.fault_mix != FaultMix::None;
-        if self.releases() > 0 && !is_over && random.one_in(5) {
+        // Slow syncs are enough for samples that large.
+        if spec.sizes.largest() < 100_000 && self.releases() > 0 && !is_over && random.one_in(5) {
             let intake_bytes = (spec.sizes.bytes() + 100 * spec.sizes.samples()) / (members * relays) as u64;
             let takes = STEP.mul_f64(random.pick(&[2.0, 3.0]) * bytes as f64 / intake_bytes as f64);
             self.network.slow_down(self.now, from.other(), takes);

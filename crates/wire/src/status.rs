@@ -331,6 +331,7 @@ pub struct NextEpoch {
     pub epoch: Option<Epoch>,
     /// The share of the stream that has crossed the link.
     pub sent: f64,
+    /// With those of the stream after it, if the link has run on. The release leaves those to their own epoch.
     pub link_bytes: u64,
     /// Only for this process's own metrics.
     #[serde(skip)]

@@ -26,7 +26,7 @@
 //! | `serve` | passing samples on to other workers |
 //! | `needs` | when the master is told what this worker lacks, and how far the stream may go |
 //! | `trainers` | the local trainers: the barrier, and the answers to their requests |
-//! | `event_loop` | the order in which all of these take their turn, and the report to the master |
+//! | `event_loop` | the order in which all of these take their turn, the report to the master, and running on before a release |
 //!
 //! One epoch goes like this. The master names a *goal*, the epoch to work towards. The worker plans it, frees
 //! what it no longer needs, and sends its needs. Blocks arrive, and are decoded, hashed, written and synced,

@@ -400,10 +400,12 @@ impl Workers {
     /// Whether a stream that runs ahead of the release is about to drop for a worker that the release waits for anyway.
     fn waits_for_a_turn(&self, now: Time) -> bool {
         let half_full_bytes = self.full_queue_bytes() / 2;
-        self.queues.values().any(|worker| {
+        let waits = self.queues.values().any(|worker| {
             now < worker.awaits_its_turn_until.min(worker.moved_at + BUSY_DISK_HANGS_AFTER)
                 && worker.queued_bytes() > half_full_bytes
-        })
+        });
+        mark!("a stream that has run on pauses for a worker that is behind", waits);
+        waits
     }
 
     /// The relays divide the length, since what waits at one can no longer go through a faster one.
