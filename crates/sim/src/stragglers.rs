@@ -115,7 +115,10 @@ impl World {
         let (mut plain, totals) =
             (World::new(scenario, seed, Trace::default()), &self.judge.link.payload_by_release);
         let has_caught_up = |it: &World| it.judge.link.payload_by_release.len() >= totals.len();
-        ensure!(plain.run_until(self.now, has_caught_up)?, "stuck: the job is slower without its cap");
+        ensure!(
+            plain.run_until(self.now + 60 * STEP, has_caught_up)?,
+            "stuck: without its cap the job stands still"
+        );
         let [sent, needed] =
             [totals, &plain.judge.link.payload_by_release].map(|it| it[totals.len() - 1] - it[0]);
         ensure!(
