@@ -126,6 +126,8 @@ pub struct Scenario {
     pub slow_relays: usize,
     /// Workers take turns at having a slow port.
     pub has_stragglers: bool,
+    /// The one straggler is the first worker, whose syncs are slow, and not its port.
+    pub has_one_slow_disk: bool,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -315,6 +317,7 @@ impl Scenario {
             slow_sender: None,
             slow_relays: 0,
             has_stragglers: false,
+            has_one_slow_disk: false,
             masters: 1,
             shares_a_ledger: true,
             job: None,

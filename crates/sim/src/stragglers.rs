@@ -19,7 +19,7 @@ use crate::{
 /// From here on, some workers are behind at the end of most streams. One job in four has no fault besides.
 pub const FIRST_STRAGGLERS_SEED: u64 = 27_000_000_000;
 
-/// From here on there is no fault, but syncs are slow, and the next stream would overflow the queues meanwhile.
+/// From here on there is no fault, but one worker's syncs are slow, and the next stream would overflow its queue.
 pub const FIRST_FULL_QUEUES_SEED: u64 = 27_900_000_000;
 
 /// So that a worker's queue is full at 8 MiB.
@@ -41,7 +41,7 @@ impl Scenario {
         let faults_last = (Duration::from_secs(60), 2);
         Self {
             has_stragglers: true,
-            disks_lag: true,
+            has_one_slow_disk: true,
             relays: 1,
             longest_delay,
             longest_training,
@@ -100,8 +100,7 @@ impl World {
         let (Host::Relay(_), Host::Worker(worker)) = (from.host, from.peer) else { return };
         let random = &mut Random::new(spec.seed ^ self.releases() << 8 ^ worker as u64, "stragglers");
         let is_over = self.injection.is_over && self.scenario.fault_mix != FaultMix::None;
-        // Slow syncs are enough for samples that large.
-        if spec.sizes.largest() < 100_000 && self.releases() > 0 && !is_over && random.one_in(5) {
+        if !self.scenario.has_one_slow_disk && self.releases() > 0 && !is_over && random.one_in(5) {
             let intake_bytes = (spec.sizes.bytes() + 100 * spec.sizes.samples()) / (members * relays) as u64;
             let takes = STEP.mul_f64(random.pick(&[2.0, 3.0]) * bytes as f64 / intake_bytes as f64);
             self.network.slow_down(self.now, from.other(), takes);

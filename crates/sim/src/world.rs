@@ -283,7 +283,8 @@ impl World {
         self.call(host, |machine, out| wake = machine.poll(now, out))?;
         if let Host::Worker(worker) = host {
             for task in self.pools[worker].take_submitted() {
-                let (before, after) = pool::delays(&task, self.scenario.disks_lag, &mut self.random);
+                let lags = self.scenario.disks_lag || self.scenario.has_one_slow_disk && worker == 0;
+                let (before, after) = pool::delays(&task, lags, &mut self.random);
                 let stage = Box::new(Stage::Submitted(task));
                 self.after(before, Event::Task(worker, self.pools[worker].clone(), stage, after));
             }
