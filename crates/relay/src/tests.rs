@@ -328,6 +328,35 @@ fn a_worker_whose_disk_is_busy_is_waited_for_unless_it_is_one_of_many_or_has_hun
     }
 }
 
+#[test]
+fn even_one_of_many_workers_is_waited_for_while_it_awaits_its_turn() {
+    for (says_so_at, now, is_waited_for) in [(5000, 5000, true), (2000, 5000, false), (10_000, 10_000, false)]
+    {
+        let (mut relay, out) = (relay(), &mut Outbox::default());
+        (1..=240)
+            .for_each(|worker| relay.workers.add(Time::ZERO, LinkId(worker), format!("w{worker}"), None));
+        let mut message = frames_head(1 << 20);
+        message.resize(message.len() + (1 << 20), 0);
+        let (message, to) = (Bytes::from(message), Receivers::These([address_of("w1")][..].into()));
+        (0..30).for_each(|_| _ = relay.workers.deliver(Time::ZERO, &to, &message, out));
+        relay
+            .receive_from_worker(ms(says_so_at), LinkId(1), address_of("w1"), ToRelay::AwaitsItsTurn, out)
+            .unwrap();
+        assert_eq!(relay.workers.is_congested(ms(now), 1), is_waited_for, "said at {says_so_at} ms");
+    }
+}
+
+#[test]
+fn a_stream_that_ran_on_and_was_given_up_counts_towards_the_release_before_it() {
+    let mut counters = Counters::default();
+    counters.follow_master(5, Some(5));
+    for serial in [5, 6, 5] {
+        counters.follow_sender(serial);
+        counters.count(Purpose::Stream, 1, 10);
+    }
+    assert_eq!(counters.report().map(|(serial, it)| (serial, it.payload_bytes)), [(5, 3), (0, 0)]);
+}
+
 const SENDER: LinkId = LinkId(1);
 const WORKER: LinkId = LinkId(2);
 const BLOCK: BlockId = BlockId { sender: Incarnation(2), number: 7 };

@@ -117,7 +117,8 @@ impl Scenario {
                 WorkerSetup { disk_bytes: None, own_spare: Some(spare), .. } => DiskLimit::OwnSpare(spare),
                 WorkerSetup { disk_bytes, .. } => disk_bytes.into(),
             },
-            memory: MEMORY,
+            // A worker with little would say that its disk is busy, which pauses a relay too.
+            memory: if self.has_one_slow_disk { Memory { bytes: u64::MAX } } else { MEMORY },
             trust_hashes_for: TRUST_HASHES_FOR,
             // Two workers in three lay their slices out in tiles, however small those are. They then keep no
             // earlier slice, which the judge of a single loss counts on.

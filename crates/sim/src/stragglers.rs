@@ -34,7 +34,7 @@ const EXTRA_BYTES_DIVISOR: u64 = 50;
 impl Scenario {
     /// Disks have room for a whole step ahead.
     pub fn full_queues(random: &mut Random) -> Self {
-        let mut scenario = Self::plain(MemoryCorpus::new(vec![500_000; 6 * 26], u32::MAX), 6, random);
+        let mut scenario = Self::plain(MemoryCorpus::new(vec![500_000; 6 * 34], u32::MAX), 6, random);
         scenario.link.bits_per_second = Some(2_000_000_000);
         scenario.workers.iter_mut().for_each(|worker| worker.own_spare = Some(3.5));
         let (longest_delay, longest_training) = (Duration::from_millis(1), Duration::from_millis(20));

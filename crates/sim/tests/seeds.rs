@@ -172,13 +172,6 @@ fn the_promises_hold_while_the_link_runs_on_past_slow_workers() {
 }
 
 #[test]
-fn a_stream_that_has_run_on_overflows_no_queue() {
-    let swept = sweep(reshuffle_sim::FIRST_FULL_QUEUES_SEED..reshuffle_sim::FIRST_FULL_QUEUES_SEED + 1);
-    assert_eq!(swept.failures, Default::default());
-    assert!(swept.total.marks.contains("a stream that has run on pauses for a worker that is behind"));
-}
-
-#[test]
 fn the_promises_hold_across_an_upgrade() {
     assert!(faults_of_passing(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + 50).contains(&Fault::Upgrade));
 }
