@@ -176,7 +176,7 @@ impl Policy {
             // Other plans ask only about records that they hold.
             return self.plan.needs_given(|it| !self.plan.has_fixed_packets() || self.plan.holds(it));
         }
-        let (plan, is_usable) = (&self.plan, |it| store.is_durable(it) && store.verified_in(it).is_some());
+        let (plan, is_usable) = (&self.plan, |it| self.is_usable(it));
         if plan.has_fixed_packets() {
             return plan.needs_given(is_usable);
         }
@@ -186,12 +186,15 @@ impl Policy {
         Needs { lacks: store.prefetching(needs.lacks, |&it| it).filter(is_lacked).collect(), ..needs }
     }
 
+    fn is_usable(&self, it: RecordId) -> bool {
+        let store = &self.store;
+        store.is_durable(it) && store.verified_in(it).is_some()
+    }
+
     /// The needs and the segment limit by a plan that is yet to come. That limit stops short of side information which
     /// this plan still awaits, or has yet to verify and sync.
     pub fn needs_by(&self, preview: &DiskPlan) -> (Needs, u32) {
-        let store = &self.store;
-        let is_usable =
-            |it| preview.has_fixed_packets() || store.is_durable(it) && store.verified_in(it).is_some();
+        let is_usable = |it| preview.has_fixed_packets() || self.is_usable(it);
         let pending = preview.side_information().find(|&(_, it)| preview.holds(it) && !is_usable(it));
         let room_until = preview.segment_limit(Pace::default());
         (preview.needs_given(is_usable), pending.map_or(room_until, |(segment, _)| room_until.min(segment)))
