@@ -75,6 +75,10 @@ pub enum ToRelay {
 
     /// From a sender: whether it has a burst that needs a credit. This ends its earlier offer, and any credit for that.
     Offer(Option<Offer>),
+
+    /// From a worker, a few times a second while it has yet to turn to the stream that the link has run on into. That
+    /// stream is in no hurry, so it pauses rather than overflow this worker's queue.
+    AwaitsItsTurn,
 }
 
 /// A sender asks to send one burst of the stream, of about so many bytes.

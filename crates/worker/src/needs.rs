@@ -75,6 +75,23 @@ impl NeedsReporter {
         }
     }
 
+    /// Tells the master that the goal's stream has nothing for this worker, unless its needs have been told.
+    pub fn want_nothing(&mut self) {
+        if let Phase::AwaitingRelays { goal, .. } | Phase::AwaitingDisk { goal, .. } = self.phase {
+            self.phase = Phase::Sent { goal, verified_until: SEGMENTS, update_at: Time::ZERO };
+            self.unsent.push(goal, Arc::new(Needs::NOTHING));
+        }
+    }
+
+    /// Tells the needs for the next stream, behind any others. The goal's stay as they were.
+    pub fn tell_ahead(&mut self, next: GoalId, needs: Needs) {
+        self.unsent.push(next, Arc::new(needs));
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
     pub fn page_was_taken(&mut self) {
         self.unsent.page_was_taken();
     }

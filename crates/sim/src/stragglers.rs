@@ -1,0 +1,129 @@
+//! Jobs under a cap whose workers take turns at having a slow port, so that the link runs on for much of the time.
+
+use std::time::Duration;
+
+use reshuffle_node::Memory;
+use reshuffle_plan::SchemeKind;
+
+use crate::{
+    corpus::MemoryCorpus,
+    faults::Fault,
+    judge::{Verdict, ensure},
+    network::{End, Host},
+    random::Random,
+    scenario::{FaultMix, Scenario},
+    trace::Trace,
+    world::World,
+};
+
+/// From here on, some workers are behind at the end of most streams. One job in four has no fault besides.
+pub const FIRST_STRAGGLERS_SEED: u64 = 27_000_000_000;
+
+/// From here on there is no fault, but one worker's syncs are slow, and the next stream would overflow its queue.
+pub const FIRST_FULL_QUEUES_SEED: u64 = 27_900_000_000;
+
+/// So that a worker's queue is full at 8 MiB.
+pub const RELAY_MEMORY: Memory = Memory { bytes: 16 << 20 };
+
+/// About what a step of `ring` takes at the cap.
+const STEP: Duration = Duration::from_secs(1);
+
+/// A worker that is behind works its room out from rough sizes, and may give up a copy or two for that.
+const EXTRA_BYTES_DIVISOR: u64 = 50;
+
+impl Scenario {
+    /// Disks have room for a whole step ahead.
+    pub fn full_queues(random: &mut Random) -> Self {
+        let mut scenario = Self::plain(MemoryCorpus::new(vec![500_000; 6 * 34], u32::MAX), 6, random);
+        scenario.link.bits_per_second = Some(2_000_000_000);
+        scenario.workers.iter_mut().for_each(|worker| worker.own_spare = Some(3.5));
+        let (longest_delay, longest_training) = (Duration::from_millis(1), Duration::from_millis(20));
+        let faults_last = (Duration::from_secs(60), 2);
+        Self {
+            has_stragglers: true,
+            has_one_slow_disk: true,
+            relays: 1,
+            longest_delay,
+            longest_training,
+            faults_last,
+            ..scenario
+        }
+    }
+
+    pub fn stragglers(random: &mut Random) -> Self {
+        use Fault::*;
+        let members = if random.one_in(20) { 17 } else { 5 + random.below(4) };
+        let is_calm = random.one_in(4);
+        let sizes = if is_calm { 2000..random.pick(&[2001, 3000]) } else { 100..random.pick(&[101, 400]) };
+        let sizes = (0..members * 30 + random.below(20)).map(|_| random.within(sizes.clone())).collect();
+        let mut scenario = Self::plain(MemoryCorpus::new(sizes, u32::MAX), members, random);
+        let step_bits = 8 * (scenario.spec.sizes.bytes() / 6 + 60 * scenario.spec.sizes.samples());
+        scenario.link.bits_per_second = Some(step_bits / STEP.as_secs());
+        scenario.spec.spare = random.pick(&[2.0, 2.5, 3.0]);
+        scenario.longest_training = random.millis(20..400);
+        scenario.has_stragglers = true;
+        if is_calm {
+            return scenario;
+        }
+        scenario.members -= random.below(2);
+        scenario.spec.scheme =
+            if random.one_in(4) { random.pick(&SchemeKind::ALL) } else { SchemeKind::Ring };
+        scenario.link.loss.rate = if random.one_in(16) { 0.05 } else { 0.0 };
+        let slice_bytes = scenario.spec.sizes.bytes() / scenario.members as u64;
+        match random.below(8) {
+            0 => scenario.workers[0].own_spare = Some(random.pick(&[0.0, 1.0])),
+            1 => scenario.workers[0].disk_bytes = Some(slice_bytes * random.pick(&[11, 20, 33]) / 10),
+            _ => {}
+        }
+        let likeliest = [KillMaster, KillTrainer, KillTrainer, Kill, Reset, FlipBytes, Wipe, Leave, Join];
+        let mut faults = Vec::from_iter((0..random.below(4)).map(|_| random.pick(&Fault::ALL)));
+        faults.push(random.pick(&likeliest));
+        Self {
+            fault_mix: FaultMix::Random,
+            faults,
+            masters: random.pick(&[1, 2]),
+            shares_a_ledger: random.one_in(2),
+            disks_lag: random.one_in(4),
+            evict_after: Duration::from_secs(random.pick(&[4, 3600, 3600])),
+            fault_gap: random.millis(300..4000),
+            faults_last: (Duration::from_secs(60), 7),
+            ..scenario
+        }
+    }
+}
+
+impl World {
+    /// Between two releases, about one worker in five takes two to three steps' time for what a step brings it.
+    /// In a job with faults that ends with those.
+    pub fn delay_a_straggler(&mut self, from: End, bytes: usize) {
+        let Scenario { has_stragglers: true, members, relays, ref spec, .. } = self.scenario else { return };
+        let (Host::Relay(_), Host::Worker(worker)) = (from.host, from.peer) else { return };
+        let random = &mut Random::new(spec.seed ^ self.releases() << 8 ^ worker as u64, "stragglers");
+        let is_over = self.injection.is_over && self.scenario.fault_mix != FaultMix::None;
+        if !self.scenario.has_one_slow_disk && self.releases() > 0 && !is_over && random.one_in(5) {
+            let intake_bytes = (spec.sizes.bytes() + 100 * spec.sizes.samples()) / (members * relays) as u64;
+            let takes = STEP.mul_f64(random.pick(&[2.0, 3.0]) * bytes as f64 / intake_bytes as f64);
+            self.network.slow_down(self.now, from.other(), takes);
+        }
+    }
+
+    /// With no cap the link never runs on, so that job's bytes are the measure.
+    pub fn check_what_stragglers_cost(&self, seed: u64) -> Verdict {
+        let mut scenario = Scenario { has_stragglers: false, ..self.scenario.clone() };
+        scenario.link.bits_per_second = None;
+        let (mut plain, totals) =
+            (World::new(scenario, seed, Trace::default()), &self.judge.link.payload_by_release);
+        let has_caught_up = |it: &World| it.judge.link.payload_by_release.len() >= totals.len();
+        ensure!(
+            plain.run_until(self.now + 60 * STEP, has_caught_up)?,
+            "stuck: without its cap the job stands still"
+        );
+        let [sent, needed] =
+            [totals, &plain.judge.link.payload_by_release].map(|it| it[totals.len() - 1] - it[0]);
+        ensure!(
+            sent <= needed + needed / EXTRA_BYTES_DIVISOR,
+            "stragglers: steps took {sent} bytes of packets, and {needed} where the link did not run on"
+        );
+        Ok(())
+    }
+}
