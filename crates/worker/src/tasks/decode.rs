@@ -54,6 +54,8 @@ pub struct GroupToDecode {
 pub struct Decoded {
     pub batch: u64,
     pub blocks: Vec<DecodedBlock>,
+    /// The memory that the blocks took as they came. A braid may yield more records than it has packets.
+    pub arrived_bytes: u64,
 }
 
 pub struct DecodedBlock {
@@ -169,7 +171,9 @@ impl ArrivedBlock {
 
 impl DecodeTask {
     pub fn run(self, disk: &dyn Disk) -> Decoded {
-        let longest = self.blocks.iter().map(BlockToDecode::coded_bytes).max().unwrap_or(0);
+        let arrived = || self.blocks.iter().map(BlockToDecode::arrived);
+        let longest = arrived().map(|block| block.bytes.len()).max().unwrap_or(0);
+        let arrived_bytes = arrived().map(ArrivedBlock::memory_bytes).sum();
         let mut scratch = self.buffers.take(longest.min(SCRATCH_BYTES));
         let (mut blocks, mut yields, mut to_hash) =
             (Vec::with_capacity(self.blocks.len()), Vec::new(), Vec::new());
@@ -186,16 +190,14 @@ impl DecodeTask {
             }
         }
         drop(self.buffers.share(scratch));
-        Decoded { batch: self.batch, blocks }
+        Decoded { batch: self.batch, blocks, arrived_bytes }
     }
 }
 
 impl BlockToDecode {
-    fn coded_bytes(&self) -> usize {
+    fn arrived(&self) -> &ArrivedBlock {
         match self {
-            Self::Group(GroupToDecode { block, .. }) | Self::Braid(BraidToDecode { block, .. }) => {
-                block.bytes.len()
-            }
+            Self::Group(GroupToDecode { block, .. }) | Self::Braid(BraidToDecode { block, .. }) => block,
         }
     }
 

@@ -142,6 +142,8 @@ impl Backlog {
     }
 
     pub fn finish_decode(&mut self, decoded: Decoded) {
+        self.bytes += decoded.blocks.iter().map(|block| block.memory_bytes).sum::<u64>();
+        self.bytes -= decoded.arrived_bytes;
         let earlier = self.decoding[(decoded.batch - self.first_batch) as usize].replace(decoded.blocks);
         assert!(earlier.is_none(), "a batch was decoded twice");
         self.collect_batches();
