@@ -230,7 +230,8 @@ impl StorageMap {
         let workers = receivers.iter().map(|receiver| receiver.worker).collect();
         if receivers == group.receivers {
             let (samples, packets) = (group.samples.clone(), group.packets.clone());
-            return Some(Broadcast { samples, packets, receivers: workers, ..Broadcast::default() });
+            let takers_of_half = takers_of_half(&packets, &receivers);
+            return Some(Broadcast { samples, packets, receivers: workers, takers_of_half });
         }
 
         let wanted = receivers.iter().fold(0, |all, receiver| all | receiver.wants);
@@ -243,6 +244,7 @@ impl StorageMap {
         // On a tie plain wins: it depends on nobody's disk.
         let packets = std::cmp::min_by_key(plain, coded, cost);
 
+        let takers_of_half = takers_of_half(&packets, &receivers);
         let used = packets.iter().fold(0, |all, packet| all | packet);
         let renumber =
             |packet| bits(packet).fold(0, |new, bit| new | 1 << (used & ((1 << bit) - 1)).count_ones());
@@ -250,9 +252,21 @@ impl StorageMap {
             samples: bits(used).map(|bit| group.samples[bit]).collect(),
             packets: packets.into_iter().map(renumber).collect(),
             receivers: workers,
-            ..Broadcast::default()
+            takers_of_half,
         })
     }
+}
+
+/// A worker with two seats in a ring holds two of its samples, and one packet gives it the third.
+fn takers_of_half(packets: &[Mask], receivers: &[Receiver]) -> [Mask; 2] {
+    let mut takers = [0; 2];
+    for (place, receiver) in (0..Mask::BITS).zip(receivers).filter(|_| packets.len() == 2) {
+        let is_enough = |&packet: &Mask| receiver.wants & !peel(receiver.holds, &[packet], |_, _| {}) == 0;
+        if let Some(half) = packets.iter().position(is_enough) {
+            takers[half] |= 1 << place;
+        }
+    }
+    takers
 }
 
 /// Adds plain packets until everybody can decode, then drops those that nobody relies on.
@@ -324,6 +338,17 @@ mod tests {
         let sent = map.adapt(&ring()).unwrap();
         assert_eq!((sent.packets.len(), sent.receivers.len()), (3, 6));
         assert_eq!(peel(0, &sent.packets, |_, _| {}), 0b111);
+    }
+
+    #[test]
+    fn a_worker_with_two_seats_takes_one_packet_unless_it_lacks_a_sample() {
+        let (mut map, mut ring) = (map(Needs::NO_EXCEPTIONS), ring());
+        assert_eq!(map.adapt(&ring).unwrap().takers_of_half, [0, 0]);
+        ring.receivers[1] = Receiver { worker: 1, holds: 0b110, wants: 0b001 };
+        ring.receivers[4] = Receiver { worker: 4, holds: 0b011, wants: 0b100 };
+        assert_eq!(map.adapt(&ring).unwrap().takers_of_half, [1 << 1, 1 << 4]);
+        map.set(1, Needs { lacks: vec![11.into()], ..Needs::NO_EXCEPTIONS });
+        assert_eq!(map.adapt(&ring).unwrap().takers_of_half, [0, 1 << 4]);
     }
 
     #[test]

@@ -1,5 +1,5 @@
-//! A *half* is a block of two packets, less one. Most seats of a braid use only one of a tick's two packets. The block
-//! crosses the link once, whole, and its relay cuts it for them.
+//! A *half* is a block of two packets, less one. Most seats of a braid use only one of a tick's two packets, and so does a
+//! worker with two seats in a ring. The block crosses the link once, whole, and its relay cuts it for them.
 //!
 //! A half is a block like any other, with all the labels, so a worker has nothing to pair or to wait for. A block of several
 //! frames stays whole, since its parity is of all its bytes. See `journal/halves-of-a-block.md`.
