@@ -365,6 +365,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new master named a step that does not exist](masters/a-step-to-the-start-of-epoch-0.md)
 - [A standby repeated a launch that a silent master had begun](masters/a-standby-repeated-a-launch.md)
 - [A change of members that had given up undid a later one](masters/a-delayed-change-undid-a-later-one.md)
+- [A master that hung up could crash etcd](masters/a-master-could-crash-etcd.md)
 
 ## Launches
 
@@ -432,6 +433,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [New machines with a slower clock could not resume](launches/a-slower-clock-could-not-resume.md)
 - [A master's lease outlasted its machine's suspension](launches/a-lease-outlasted-a-suspension.md)
 - [A spare displaced a survivor](launches/a-spare-displaced-a-survivor.md)
+- [A late survivor's drop was lost](launches/a-late-survivors-drop-was-lost.md)
+- [`--replace` stopped a launch for a move that was then refused](launches/replace-stopped-a-launch-for-a-refused-move.md)
 - [A spare brought its old command into the next launch](launches/a-spare-brought-its-old-command.md)
 - [Places that stayed taken](launches/places-that-stayed-taken.md)
 - [Survivors waited for a machine whose command had ended](launches/survivors-waited-for-an-ended-command.md)
@@ -606,3 +609,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [A test measured a release's write with empty figures](tests/a-test-measured-empty-figures.md)
 - [A test of a slow disk was too quick under load](tests/a-test-of-a-slow-disk-was-too-quick.md)
+- [Tests that failed by chance](tests/tests-that-failed-by-chance.md)
