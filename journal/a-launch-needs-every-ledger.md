@@ -30,6 +30,7 @@ It is: a planted launch that passes over a holder's later record fails 5 of 100 
 and the judge of forgetting allows that only after a fault. The stricter comparison would fail right jobs, as in seed 2500000132, and stays out.
 
 The round `standby_missed_the_launch` of the check of promises kept the standbys asleep through a launch, which now waits for them. It wakes them, and wipes them with the workers. Its first new form did not wipe them, which a tester found to be weaker.
+A second reader found the next form narrower too. Each standby now comes back with its ledger of the earlier launch in half of the rounds, the head must not lead while a standby sleeps that has saved nothing of the launch, and a round in which no standby answers is void.
 
 **What the rule bred.** A launch that was held up for 10 s read the earlier launch's roster, and told a returning machine that an operator had removed it. A tester found that.
 `a_worker_that_an_earlier_launch_left_out_is_not_called_removed_while_its_own_is_held_up` shows it.

@@ -935,17 +935,18 @@ def test_the_only_master_and_a_worker_that_are_back_on_old_disks_serve_nothing_u
 def test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_back_on_an_old_disk(
     up, tmp_path
 ):
-    cluster, removed = up(4), ["w2", "w3"]
+    cluster = up(3)
     cluster.epoch(1)
-    for name in removed:
-        cluster.kill(name)
-    snapshot_the_head(cluster, tmp_path)
-    cluster.command("members", "remove", *removed, "--force")
+    cluster.kill("w2")
+    for name in ("m0", "w0"):  # with no restart, after which the removal would need --force
+        cluster.signal(name, signal.SIGSTOP)
+        shutil.copytree(cluster.nodes[name]["dir"], tmp_path / name, ignore=shutil.ignore_patterns("*.sock"))
+        cluster.signal(name, signal.SIGCONT)
+    cluster.command("members", "remove", "w2")
     cluster.epoch(3, ["w0", "w1"])
     for name in ("m0", "r0", "s0", "w0", "w1"):
         cluster.kill(name)
-    for name in removed:
-        cluster.restart(name)
+    cluster.restart("w2")
     restore_the_head(cluster, tmp_path)
     with bug_shows():
         assert not any(slices_within(cluster, 1, ["w0"], 20))

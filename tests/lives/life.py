@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from random import Random
 
-from cluster import output_of, run_reshuffle
+from cluster import output_of, run_reshuffle, wait_until
 from web_store import serving
 
 from .judge import Judge
@@ -26,6 +26,9 @@ class Life:
         self.folder, self.random = folder, Random(seed)
         self.files, self.refusal, self.transport = 0, "", ""
         self.outage = (0.0, 0)
+        # One life in four begins beyond epoch 1, as a branch does. Only that may be asked how far it came.
+        self.may_be_asked = seed % 4 == 3
+        self.first_epoch = 2 * self.may_be_asked
         self.samples: list[tuple[str, bytes]] = []
         self.write("corpus/books", 30)
         self.write("corpus/news", 30)
@@ -80,13 +83,20 @@ class Life:
     def train(self, launch: Launch) -> None:
         """It resumes in or after the highest epoch so far, and may then go back."""
         self.change(launch)
-        epoch = max(self.judge.released, default=2) + self.random.randrange(2)
+        epoch = max(self.judge.released, default=self.first_epoch) + self.random.randrange(2)
         for _ in range(self.random.randint(1, 3)):
             print("epoch", epoch)
             self.samples = sorted(launch.read(epoch))
             self.judge.check(epoch, [sample for _, sample in self.samples])
+            wait_until(self.has_noted_all_epochs, "the highest epoch is noted")
             self.change(launch)
             epoch = max(0, epoch + self.random.choice([1, 1, -2])) or epoch + 1
+
+    def has_noted_all_epochs(self) -> bool:
+        """No release waits for the note, and a launch that ends before it is written leaves a gap."""
+        names = ["job.reached-" + 16 * "?" + ending for ending in ["", "-away"]]
+        notes = [it.read_text() for name in names for it in (self.folder / "kept").glob(name)]
+        return any(int(it or 0) > max(self.judge.released) for it in notes)
 
     def change(self, launch: Launch) -> None:
         for change in self.random.sample([self.add, self.drop], self.random.randrange(3)):
@@ -113,8 +123,10 @@ class Life:
         for _ in range(2):
             is_disturbed = time.monotonic() < self.outage[0]
             done = run_reshuffle("corpus", launch.run, *words, *self.manifest)
-            if "give --highest-epoch" in done.stderr:  # A life begins beyond epoch 1, as a resumed job does.
-                highest = ["--highest-epoch", max(self.judge.released)]
+            if "give --highest-epoch" in done.stderr:
+                assert self.may_be_asked, f"a needless question: {done.stderr}"
+                # The answer is too low, since the note must outweigh it.
+                self.may_be_asked, highest = False, ["--highest-epoch", 0]
                 done = run_reshuffle("corpus", launch.run, *words, *self.manifest, *highest)
             print(*words, "gives", done.returncode, done.stdout.strip(), done.stderr.strip())
             if done.returncode == 0:

@@ -653,6 +653,9 @@ class LaunchChecker(Record):
                 yield "known_errors", error["t"], f"{error['host']} raised {error['error']}: {error['text']}"
 
     def check_standbys(self):
+        for it in self.of["lone_head"]:
+            if it["leads"]:
+                yield "stands_still", it["t"], f"{it['host']} leads a launch of which a standby has not heard"
         for it in self.of["lone_standby"]:
             if it["leads"]:
                 text = f"{it['host']} leads, though no worker remembers the launch and its master is silent"

@@ -582,41 +582,77 @@ def nodes_of(role, hosts):
     return {pid: argv for host in hosts for pid, argv in processes(host).items() if argv[1:2] == [role]}
 
 
+def folder_of(argv):
+    return Path(re.search(r"--dir[ =](\S+)", " ".join(argv))[1])
+
+
+def files_in(folder):
+    return {it: it.read_bytes() for it in folder.rglob("*") if it.is_file()}
+
+
 def standby_missed_the_launch(site):
-    """The standbys sleep as a launch begins, which may hold it up, and again once it has taken effect. They
-    come back empty when its master is silent and every worker is wiped, and must not begin it again.
+    """The standbys sleep as a launch begins, which must hold it up, and again once it has taken effect. They
+    come back empty, or as they were before it, when its master is silent and every worker is wiped, and must
+    not begin it again.
     """
-    preempted(site, signal.SIGKILL)
+    site.note("fault", what="SIGKILL", hosts=list(site.runs))
+    send([run.pid for run in site.runs.values()], signal.SIGKILL)
+    site.ends("failure")
+    before = {
+        it
+        for disk in site.disks.values()
+        for at in disk.path.glob("dir/*/master")
+        for it in files_in(at).items()
+    }
+    site.launch()
     standbys, others = {}, [host for host in site.hosts if host != site.head]
 
     def are_all_paused():
         for host in others:
             send(found := nodes_of("master", [host]), signal.SIGSTOP)
-            standbys.update(dict.fromkeys(found, host))
+            standbys.update(found)
         return len(standbys) == site.settings["masters"] - 1
 
+    def watch(kind, addresses, seconds):
+        """Notes who leads, and says whether any has answered."""
+        deadline, has_answered = time.monotonic() + seconds, False
+        while time.monotonic() < deadline:
+            for address in addresses:
+                code, out, _ = site.command("status", address, "--json", timeout=2)
+                if code == 0:
+                    has_answered = True
+                    site.note(kind, host=address, leads=json.loads(out)["leads"])
+            time.sleep(0.5)
+        return has_answered
+
     def begins_once_they_wake():
-        time.sleep(5)
+        old.update({folder_of(argv): files_in(folder_of(argv)) for argv in standbys.values()})
+        # One that has saved anything since the last launch may have been paused too late to hold this up.
+        is_held_up = any(files.items() <= before for files in old.values())
+        watch("lone_head", [f"{site.head}:7400"] * is_held_up, 5)
         send(standbys, signal.SIGCONT)
         has_begun = site.goes_on()
         send(standbys, signal.SIGSTOP)
         return has_begun
 
+    old = {}
     if until(are_all_paused, LAUNCH_TIMEOUT_S) and begins_once_they_wake() and site.goes_on():
         site.note("fault", what="wipe workers", hosts=site.hosts)
         addresses = site.addresses().split(",")
         send(leader := nodes_of("master", [site.head]), signal.SIGSTOP)
         send(workers := nodes_of("worker", site.hosts), signal.SIGSTOP)
         wiped = workers | nodes_of("master", others)
-        for argv in wiped.values():
-            shutil.rmtree(re.search(r"--dir[ =](\S+)", " ".join(argv))[1])
+        for folder in map(folder_of, wiped.values()):
+            shutil.rmtree(folder)
+            if folder in old and site.rng.random() < 0.5:
+                site.note("fault", what="old ledger", hosts=others)
+                for path, content in old[folder].items():
+                    path.parent.mkdir(parents=True, exist_ok=True)
+                    path.write_bytes(content)
         send(wiped, signal.SIGKILL)
-        time.sleep(15)
-        for address in addresses:
-            code, out, _ = site.command("status", address, "--json", timeout=2)
-            if code == 0:
-                site.note("lone_standby", host=address, leads=json.loads(out)["leads"])
+        has_answered = until(lambda: watch("lone_standby", addresses, 15), 30)
         send(leader, signal.SIGCONT)
+        assert has_answered, "no standby has answered, so the round has judged nothing"
     send(standbys, signal.SIGCONT)
     site.goes_on_or_ends()
 

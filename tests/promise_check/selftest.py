@@ -426,6 +426,7 @@ def main():
         (None, [*launched(), event("place", 8, host="w4", expected="w1", found="w1")]),
         ("right_place", [*launched(), event("place", 8, host="w4", expected="w1", found="w4")]),
         ("right_place", [*launched(), event("place", 8, host="w4", expected=None, found="w1")]),
+        ("stands_still", [*launched(), event("lone_head", 8, host="w0", leads=True)]),
         ("stands_still", [*launched(), event("lone_standby", 8, host="w1", leads=True)]),
         ("launch_ends", [it for it in launched() if it.get("host") != "w1"]),
         ("nothing_left", [*launched(), event("left", 22, host="w0", processes=["python"])]),

@@ -26,4 +26,5 @@ and they served the past. No number short of all would do, since an operator may
 To demand a quorum cured it, and was undone. Two workers of three that are back after a plain power cut send the same messages, and it is promised that those serve the slices that were released.
 Nothing in reach remembers the removal, so no rule can keep both. `test_workers_that_were_removed_while_down_do_not_vouch_for_a_head_that_is_back_on_an_old_disk` fails.
 
-Commit 8d9dd1ab deleted that test and its known issue by mistake, with another that restores a worker beside a lost ledger. Both are back as expected failures. Removing half of the workers has since come to need `--force`, so the first now gives that.
+Commit 8d9dd1ab deleted that test and its known issue by mistake, with another that restores a worker beside a lost ledger. Both are back as expected failures. The first was given `--force`, on the wrong ground that removing half of the workers needs it.
+A second reader saw that any removal did, since the test restarted the head to take its snapshot. With a snapshot of the running head, the bug shows after a plain removal of one worker of three, and the test now does that.
