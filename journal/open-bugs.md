@@ -22,7 +22,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_after_a_wipe_a_new_rank_waits_for_one_that_is_paused_in_a_container` | A rank's mark is a name in its own network namespace. [Locks on folders were built and undone](bugs/workers/a-wiped-worker-could-not-see-its-trainers.md). |
 | `test_replicas_that_stood_apart_resume_in_another_order` | The order of the machines decides [which readers make up a replica](bugs/trainers/a-split-model-resumed-with-other-turns.md). |
 | `test_a_rank_may_fetch_a_batch_before_the_rest_of_its_replica` | A broadcast [waits for the other ranks](a-replicas-ranks-fetch-together.md). |
-| `test_ranks_get_the_next_pass_length_behind_a_prefetcher_and_an_uneven_filter` | A rank whose last batch has no commit [still answers for the old pass](bugs/trainers/what-the-rules-for-trainers-bred.md), while the others wait for the next epoch. |
+| `test_a_timers_signal_that_another_process_sends_makes_no_sample_bad`, `test_virtual_ranks_with_no_group_and_no_log_folder_differ_on_unequal_machines` | Python tells a handler [nothing of the sender](bugs/trainers/a-signal-became-a-bad-sample.md#still-open), and torchrun then [tells a rank nothing of its number](bugs/trainers/virtual-local-ranks.md#still-open). |
 | `test_a_rank_prints_no_stack_trace_if_rank_0_destroys_its_group_first` | A destroyed group leaves no note, so [the listener](bugs/trainers/what-the-rules-for-trainers-bred.md) calls a store that has gone. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bugs/trainers/checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bugs/launches/torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. |

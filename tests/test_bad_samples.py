@@ -3,7 +3,9 @@
 import io
 import json
 import logging
+import os
 import signal
+import time
 from collections import Counter
 from contextlib import suppress
 from functools import partial
@@ -488,23 +490,120 @@ def stop(*_):
     raise Preempted
 
 
-@pytest.mark.parametrize("handler", [stop, lambda _number, _frame: stop(), partial(stop, "a reason")])
-def test_an_exception_of_a_signal_handler_is_no_bad_sample_unless_it_is_a_timers(job, handler, request):
-    def interrupted_by(number):
+def stop_with_no_arguments_left(number, frame):
+    del number, frame
+    raise Preempted
+
+
+HANDLERS = [stop, lambda _number, _frame: stop(), partial(stop, "a reason"), stop_with_no_arguments_left]
+TIMERS = {"ALRM": signal.ITIMER_REAL, "VTALRM": signal.ITIMER_VIRTUAL, "PROF": signal.ITIMER_PROF}
+
+
+@pytest.fixture
+def handle(request):
+    """Installs a handler. Pytest's own timeout gets its handler and its timer back afterwards."""
+
+    def install(name, handler=stop):
+        number = signal.Signals[f"SIG{name}"]
+        if name in TIMERS:
+            request.addfinalizer(partial(signal.setitimer, TIMERS[name], *signal.setitimer(TIMERS[name], 0)))
         request.addfinalizer(partial(signal.signal, number, signal.signal(number, handler)))
+        return number
 
-        def transform(key, _):
-            if key == dataset.part.keys[0]:
-                signal.raise_signal(number)
-            return key
+    return install
 
-        (dataset := Dataset(job.socket("w0"), tail="pad", transform=transform, on_error="skip")).set_epoch(0)
-        return dataset
 
+def with_first_transform(job, first):
+    def transform(key, _):
+        if key == dataset.part.keys[0]:
+            first()
+        return key
+
+    (dataset := Dataset(job.socket("w0"), tail="pad", transform=transform, on_error="skip")).set_epoch(0)
+    return dataset
+
+
+def spin(timer=None):
+    """Until a handler raises."""
+    if timer is not None:
+        signal.setitimer(timer, 0.01)
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        pass
+
+
+@pytest.mark.parametrize("handler", HANDLERS)
+def test_an_exception_of_a_signal_handler_is_no_bad_sample(job, handler, handle):
+    dataset = with_first_transform(job, partial(signal.raise_signal, handle("USR1", handler)))
     with pytest.raises(Preempted):
-        (dataset := interrupted_by(signal.SIGUSR1))[0]
+        dataset[0]
     assert dataset.failed_keys == []
-    assert (dataset := interrupted_by(signal.SIGVTALRM))[0] == dataset.part.keys[1]
+
+
+def test_an_exception_of_a_signal_handler_is_no_bad_sample_though_a_decoder_turns_it_into_its_own(
+    job, handle
+):
+    number = handle("USR1")
+
+    def decode():
+        try:
+            signal.raise_signal(number)
+        except Exception:
+            raise ValueError("not an image") from None
+
+    with pytest.raises(ValueError, match="not an image"):
+        (dataset := with_first_transform(job, decode))[0]
+    assert dataset.failed_keys == []
+
+
+def test_a_sample_is_bad_though_it_is_read_as_the_program_handles_a_signals_exception(job, handle):
+    dataset = with_first_transform(job, stop)
+    try:
+        signal.raise_signal(handle("USR1"))
+    except Preempted:
+        item = dataset[0]
+    assert item == dataset.part.keys[1]
+
+
+@pytest.mark.parametrize("name", TIMERS)
+def test_a_timer_that_the_program_has_set_makes_no_sample_bad(job, handle, name):
+    """The timer repeats, so that it is sure to come within the transform, where alone the handler raises."""
+
+    def stop_a_transform(_number, frame):
+        if frame.f_code is spin.__code__:
+            stop()
+
+    handle(name, stop_a_transform)
+    dataset = with_first_transform(job, spin)
+    signal.setitimer(TIMERS[name], 0.05, 0.05)
+    try:
+        with pytest.raises(Preempted):
+            dataset[0]
+    finally:
+        signal.setitimer(TIMERS[name], 0)
+    assert dataset.failed_keys == []
+
+
+@pytest.mark.parametrize("handler", HANDLERS)
+@pytest.mark.parametrize(("name", "programs_s"), [*((it, 0) for it in TIMERS), ("ALRM", 3600)])
+def test_a_sample_is_bad_if_its_transform_runs_into_its_own_timer(job, handle, handler, name, programs_s):
+    handle(name, handler)
+    dataset = with_first_transform(job, partial(spin, TIMERS[name]))
+    signal.setitimer(TIMERS[name], programs_s)
+    assert (dataset[0], dataset.failed_keys) == (dataset.part.keys[1], [dataset.part.keys[0]])
+
+
+def test_a_timers_signal_that_another_process_sends_makes_no_sample_bad(job, handle):
+    handle("ALRM")
+
+    def interrupted():
+        os.system(f"kill -ALRM {os.getpid()}")
+        spin()
+
+    with suppress(Preempted):
+        (dataset := with_first_transform(job, interrupted))[0]
+    with bug_shows():
+        assert dataset.failed_keys == []
 
 
 def resume_with_one_sample_each(state, good, bad, options, rank, socket):

@@ -15,12 +15,15 @@ from functools import partial
 import pytest
 import torch.distributed as dist
 import torch.multiprocessing
+from torch.distributed.elastic.multiprocessing import DefaultLogsSpecs
 from torch.utils.data import DataLoader
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, gloo_threads, in_parallel, run_group, wait_until, write_corpus
+from open_bugs import bug_shows
 from reshuffle.torch import Dataset, EpochLoader, ValidationDataset, load_loader_state
+from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._shared import SharedText
 
 BATCH = 8
@@ -516,6 +519,38 @@ def test_ranks_with_no_group_differ_under_torchruns_virtual_local_rank(up, corpu
         datasets.append(Dataset(job.socket("w0"), tail="uneven", timeout=10))
     in_parallel(lambda it: it.set_epoch(0), datasets)
     assert sorted(key for dataset in datasets for key, _ in dataset) == sorted(corpus)
+
+
+def local_ranks_by_torchrun(monkeypatch, log_dir, machines, *, is_virtual):
+    """For each machine, as its ranks take them from the variables that torchrun gives them."""
+    first, found = 0, []
+    for ranks in machines:
+        variables = {it: {"TORCHELASTIC_RUN_ID": "job"} for it in range(ranks)}
+        DefaultLogsSpecs(log_dir=str(log_dir)).reify(variables)
+        found.append([])
+        for it in range(ranks):
+            place = {"RANK": first + it, "WORLD_SIZE": sum(machines), "GROUP_WORLD_SIZE": len(machines)}
+            place |= {"LOCAL_RANK": 0 if is_virtual else it, "LOCAL_WORLD_SIZE": ranks}
+            for name, value in (place | variables[it]).items():
+                monkeypatch.setenv(name, str(value))
+            found[-1].append(Ranks.from_environment().local_rank)
+        first += ranks
+    return found
+
+
+@pytest.mark.parametrize("is_virtual", [False, True])
+@pytest.mark.parametrize("machines", [(2, 2), (1, 2), (1, 2, 3)], ids=str)
+def test_ranks_with_no_group_have_torchruns_numbers_on_any_machines(
+    tmp_path, monkeypatch, machines, is_virtual
+):
+    found = local_ranks_by_torchrun(monkeypatch, tmp_path, machines, is_virtual=is_virtual)
+    assert found == [list(range(it)) for it in machines]
+
+
+def test_virtual_ranks_with_no_group_and_no_log_folder_differ_on_unequal_machines(monkeypatch):
+    found = local_ranks_by_torchrun(monkeypatch, os.devnull, (1, 2), is_virtual=True)
+    with bug_shows():
+        assert sorted(found[1]) == [0, 1]
 
 
 def test_a_state_with_no_count_warns_though_torchdata_is_imported(up):

@@ -15,7 +15,7 @@ from open_bugs import bug_shows
 from reshuffle._course import Course
 from test_epoch_loader import ORDER, train
 from test_replicas import sockets_of
-from wrappers import ahead, through_a_queue
+from wrappers import IN_STEP, PREFETCHERS, ahead, by_fours, through_a_queue
 
 
 @pytest.fixture
@@ -74,13 +74,36 @@ def test_a_commit_does_not_pass_over_an_epoch_that_was_only_looked_at(socket, is
     assert train(loader) == ORDER[:101]
 
 
-def test_a_loop_that_has_come_to_the_end_itself_gets_the_next_pass_length(socket):
-    """A filter may have dropped the last batch on only some ranks, and all must wait for the epoch alike."""
+@pytest.mark.parametrize("names_epochs", [False, True])
+@pytest.mark.parametrize("asks_from", [1, 9])
+@pytest.mark.parametrize("wrapper", ["none", "progress bar", "one ahead", "whole epoch", "queue"])
+def test_a_loop_that_reads_a_steps_batches_first_takes_its_last_step(
+    socket, wrapper, asks_from, names_epochs
+):
+    """Its short last group runs the iterator out. It asks at each batch, or only from the rest's last on."""
+    (loader, trained), waiting = resumed_after(socket, 4), []
+    for epoch in range(2):
+        if names_epochs:
+            loader.set_epoch(epoch)
+        for number, batch in enumerate(by_fours((IN_STEP | PREFETCHERS)[wrapper](loader)), 1):
+            waiting += places_in([batch])
+            if number % 4 == 0 or (number >= asks_from and number == loader.next_pass_length()):
+                trained, waiting = trained + waiting, []
+                loader.commit(number, ahead=True)
+        assert (trained, loader.dataset.part.epoch) == (ORDER[: 101 * (epoch + 1)], epoch)
+
+
+@pytest.mark.parametrize("wrapper", [iter, by_fours, through_a_queue])
+@pytest.mark.parametrize("word", ["set_epoch", "end_epoch", None])
+def test_a_loop_that_leaves_its_last_batch_gets_the_next_pass_length_or_an_error(socket, word, wrapper):
     loader, _ = resumed_after(socket, 4)
-    for _, mark in loader.marked():
+    for _, mark in wrapper(loader.marked()):
         if not mark.is_last:
             loader.commit(mark)
-    assert (loader.next_pass_length(), loader.dataset.part.epoch) == (13, 1)
+    {"set_epoch": partial(loader.set_epoch, 1), "end_epoch": loader.end_epoch, None: list}[word]()
+    assert (loader.next_pass_length(), loader.dataset.part.epoch) == ((13, 1) if word else (9, 0))
+    with nullcontext() if word else pytest.raises(reshuffle.Error, match="ask after that"):
+        assert places_in(loader) == ORDER[101:202]
 
 
 @pytest.mark.parametrize("asks_within", [False, True])
@@ -117,22 +140,25 @@ def test_a_look_through_a_whole_resumed_pass_of_marks_skips_no_batch(socket):
             assert trained[:101] == ORDER[:101]
 
 
-def ask_after_an_uneven_filter(folder, rank, socket):
-    """Rank 1 drops its last batch, and rank 0 its first. A timeout stands for the hang."""
+def ask_after_an_uneven_filter(wrapper, names_epochs, rank, socket):
+    """Rank 1 drops its last batch, and rank 0 its first. A timeout stands for a hang."""
     loader = new_loader(socket)
-    for number, (_, mark) in enumerate(through_a_queue(loader.marked())):
-        if not (mark.is_last if rank else number == 0):
-            loader.commit(mark)
-    dist.barrier()
-    loader.dataset._timeout = 3
-    try:
-        loader.next_pass_length()
-    except reshuffle.Timeout:
-        (folder / "waited").touch()
-    dist.barrier()
+    loader.dataset._timeout = 60
+    for epoch in range(3):
+        length = loader.next_pass_length()
+        dist.barrier()
+        if names_epochs:
+            loader.set_epoch(epoch)
+        marks = []
+        for _, mark in wrapper(loader.marked()):
+            if not (mark.is_last if rank else not marks):
+                loader.commit(mark)
+            marks.append(mark)
+        assert [(it.epoch, it.batches) for it in marks] == [(epoch, it + 1) for it in range(length)]
+        dist.barrier()
 
 
-def test_ranks_get_the_next_pass_length_behind_a_prefetcher_and_an_uneven_filter(up, tmp_path):
-    run_group(tmp_path, partial(ask_after_an_uneven_filter, tmp_path), sockets_of(up(2)))
-    with bug_shows():
-        assert not (tmp_path / "waited").exists()
+@pytest.mark.parametrize("names_epochs", [False, True])
+@pytest.mark.parametrize("wrapper", [iter, through_a_queue])
+def test_ranks_get_the_next_pass_length_after_an_uneven_filter(up, tmp_path, wrapper, names_epochs):
+    run_group(tmp_path, partial(ask_after_an_uneven_filter, wrapper, names_epochs), sockets_of(up(2)))

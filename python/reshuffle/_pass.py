@@ -23,8 +23,6 @@ class State(Enum):
     READING = auto()
     """No iterator has handed out the last batch."""
     READ = auto()
-    LEFT = auto()
-    """As `READ`, and the loop itself has come to the end, so it has no batch in hand."""
     MAYBE_A_LOOK = auto()
     """As `READ`, but it is a resumed rest, which a look at the first batches may have read through."""
     FAILED = auto()
@@ -36,8 +34,6 @@ class Event(Enum):
     LAST_BATCH_OF_A_REST = auto()
     RUN_OUT = auto()
     """An iterator has been asked for a batch after the last."""
-    LOOP_RAN_OUT = auto()
-    """A loop that commits, and has been seen not to read ahead, has asked for that batch."""
     NO_LOOK = auto()
     """Its batches are known to be in training, or a later commit may still cover them."""
     SEEN_ERROR = auto()
@@ -56,12 +52,7 @@ TRANSITIONS = {
     (State.READING, Event.SEEN_ERROR): State.FAILED,
     (State.READING, Event.UNSEEN_ERROR): State.FAILED,
     (State.READ, Event.LAST_BATCH_OF_A_REST): State.MAYBE_A_LOOK,
-    (State.READ, Event.LOOP_RAN_OUT): State.LEFT,
     (State.READ, Event.UNSEEN_ERROR): State.FAILED,
-    (State.LEFT, Event.LAST_BATCH): State.READ,
-    (State.LEFT, Event.LAST_BATCH_OF_A_REST): State.MAYBE_A_LOOK,
-    (State.LEFT, Event.UNSEEN_ERROR): State.FAILED,
-    (State.MAYBE_A_LOOK, Event.LOOP_RAN_OUT): State.LEFT,
     (State.MAYBE_A_LOOK, Event.LAST_BATCH): State.READ,
     (State.MAYBE_A_LOOK, Event.NO_LOOK): State.READ,
     (State.MAYBE_A_LOOK, Event.UNSEEN_ERROR): State.FAILED,
@@ -104,7 +95,7 @@ class Pass:
 
     @property
     def is_read_through(self) -> bool:
-        return self.state in (State.READ, State.LEFT, State.MAYBE_A_LOOK)
+        return self.state in (State.READ, State.MAYBE_A_LOOK)
 
     @property
     def may_be_a_look(self) -> bool:

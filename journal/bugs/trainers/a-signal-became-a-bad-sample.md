@@ -6,6 +6,21 @@
 
 **Cause.** Python runs a handler on top of any code.
 
-**Fix.** An exception passes through if its traceback has a call with a signal's number and the calling frame, as only a handler gets. Looking the handler up would miss one that removes itself. Timers' signals still count, since a transform may limit its own time with one.
+**Fix.** An exception passes through if its traceback has a call with a signal's number and the calling frame, as only a handler gets. Looking the handler up would miss one that removes itself.
 
-**Tests.** `test_an_exception_of_a_signal_handler_is_no_bad_sample_unless_it_is_a_timers`.
+**What that missed.** Three more programs each lost one sample of 40, and their exception. All three were reproduced under `reshuffle run`.
+
+| program | now |
+|---|---|
+| It sets a timer, as a limit on the job's time. Timers' signals counted as the sample's, since a transform may limit its own time with one | The timers are read before each batch. One that was running then is the program's. The clock's timer must also have been due, since a transform may set an earlier one and put the program's back |
+| Its handler begins with `del number, frame` | A frame that lacks its arguments is compared with the installed handlers. A first try compared every frame, and took a plain call of such a function for a signal |
+| Its decoder catches any exception and raises its own, with no `from` | The exceptions behind it count, except one that the program was handling already |
+
+**Cost.** Three system calls for each batch, under `on_error` only. A transform that leaves its timer running from batch to batch now has its time limit raise.
+
+**Tests.** Those of signals and timers in `tests/test_bad_samples.py`.
+
+## Still open
+
+A `SIGALRM` from another process finds no timer running, and so looks like the transform's own limit. The kernel knows the sender, but Python does not tell a handler.
+Two ways were weighed, and not built. Calling the transform again, to see whether it sets a timer, repeats its effects and its random draws. A timer of our own, to see whether the transform replaces it, changes what `signal.alarm` returns.

@@ -7,7 +7,7 @@
 | program | what happened | now |
 |---|---|---|
 | It carries gradients, and asks for the length just before `set_epoch` | It got the short resumed pass's, and cut the next epoch | That pass raises, unless the loop also asks within its passes |
-| A filter drops one rank's last batch, and all then ask for the length | Only some ranks waited for the next epoch, and the job hung | A loop that has come to the end itself has left the pass |
+| A filter drops one rank's last batch, and all then ask for the length | Only some ranks waited for the next epoch, and the job hung | The others' listeners ask for it. A first fix guessed that the loop had left its pass, and [lost a step](a-question-moved-the-loader.md#a-loop-that-reads-a-steps-batches-first) |
 | A new loader takes over while the old one's prefetcher reads | Exit status 1 | The old loader owes nothing, unless it commits again |
 | Rank 0 destroys its group seconds before the others | Their listeners printed stack traces | A listener rests once no loader may take a step |
 | A model that is compiled with `fullgraph` is evaluated | A crash | Nothing is noted while it compiles |
@@ -21,6 +21,6 @@
 
 **Cause.** The first rules knew a pass only by its last batch and its commits, and a process only by one loader and `atexit`.
 
-**Fix.** As in the table. Behind a prefetcher nothing shows that a loop has left its pass, so there it must name its epochs. A rank that keeps its loader, or under a framework its iterator, can still print that trace.
+**Fix.** As in the table. Nothing shows that a loop has left its pass, so it must name its epochs. A rank that keeps its loader, or under a framework its iterator, can still print that trace.
 
 **Tests.** The last ones of `tests/test_questions_and_looks.py`, `test_errors_on_threads.py` and `test_skipped_batches.py`.

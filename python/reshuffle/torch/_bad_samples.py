@@ -1,19 +1,19 @@
 """What a dataset does with a sample on which the program's transform raises. See journal/bad-samples.md."""
 
 import copy
-import inspect
 import logging
 import operator
-import signal
+import sys
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import takewhile
 from typing import Any, Literal, get_args
 
 from reshuffle.errors import Error, TooManyErrors
 from reshuffle.torch._shared import SharedLog
+from reshuffle.torch._signals import Signals
 
 OnError = Literal["raise", "skip", "replace"]
 # One place of a batch: where its item is from, and the item, which may be `Failed`. The source is the number
@@ -21,9 +21,6 @@ OnError = Literal["raise", "skip", "replace"]
 Seat = tuple[int | str, Any]
 
 log = logging.getLogger("reshuffle")
-
-# A transform may limit its own time with one of these.
-_TIMERS = signal.SIGALRM, signal.SIGVTALRM, signal.SIGPROF
 
 
 class BadSample(Error):
@@ -39,37 +36,35 @@ class Failed:
     traceback: str
 
 
-def attempt(transform: Callable[[str, bytes], Any], key: str, sample: bytes) -> Any:
-    """The item, or `Failed`. Errors of reshuffle itself pass through, and so do a signal handler's."""
-    try:
-        return transform(key, sample)
-    except Exception as error:
-        if any(map(_is_not_the_samples, _causes(error))):
-            raise
-        summary = "".join(traceback.format_exception_only(error)).strip()
-        return Failed(key, summary, "".join(traceback.format_exception(error)))
+def attempt_each(transform: Callable[[str, bytes], Any], pairs: Iterable[tuple[str, bytes]]) -> list[Any]:
+    """Each item, or `Failed`. Errors of reshuffle itself pass through, and so do a signal handler's."""
+    items, signals, handled = [], Signals(), sys.exc_info()[1]
+    for key, sample in pairs:
+        try:
+            items.append(transform(key, sample))
+        except Exception as error:
+            if any(map(_is_of_delivery, _chain(error, lambda it: it.__cause__))):
+                raise
+            # A decoder may turn any exception into its own. One that the program was handling is no reason.
+            reasons = _chain(error, lambda it: it.__cause__ or it.__context__)
+            if any(map(signals.caused, takewhile(lambda it: it is not handled, reasons))):
+                raise
+            summary = "".join(traceback.format_exception_only(error)).strip()
+            items.append(Failed(key, summary, "".join(traceback.format_exception(error))))
+    return items
 
 
-def _causes(error: BaseException) -> list[BaseException]:
-    causes = [error]
-    while (cause := causes[-1].__cause__) is not None and not any(cause is it for it in causes):
-        causes.append(cause)
-    return causes
+def _chain(
+    error: BaseException, behind: Callable[[BaseException], BaseException | None]
+) -> list[BaseException]:
+    chain = [error]
+    while (earlier := behind(chain[-1])) is not None and not any(earlier is it for it in chain):
+        chain.append(earlier)
+    return chain
 
 
-def _is_not_the_samples(error: BaseException) -> bool:
-    return (isinstance(error, Error) and not isinstance(error, BadSample)) or _is_of_a_signal(error)
-
-
-def _is_of_a_signal(error: BaseException) -> bool:
-    """Python calls a handler on top of any code, with the signal's number and the frame of that code."""
-    for (caller, _), (frame, _) in pairwise(traceback.walk_tb(error.__traceback__)):
-        names, rest, _, values = inspect.getargvalues(frame)
-        more = values.get(rest or "")
-        arguments = [*map(values.get, names), *(more if isinstance(more, tuple) else ())]
-        if any(it is caller and isinstance(n, int) and n not in _TIMERS for n, it in pairwise(arguments)):
-            return True
-    return False
+def _is_of_delivery(error: BaseException) -> bool:
+    return isinstance(error, Error) and not isinstance(error, BadSample)
 
 
 class BadSamples:

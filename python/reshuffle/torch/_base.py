@@ -13,7 +13,7 @@ import torch.utils.data
 
 from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
-from reshuffle.torch._bad_samples import BadSamples, attempt
+from reshuffle.torch._bad_samples import BadSamples, attempt_each
 from reshuffle.torch._group import KnownGroup, has_process_group
 from reshuffle.torch._losses import note_earlier_losses, note_workers
 from reshuffle.torch._ranks import Ranks
@@ -150,7 +150,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         if make_item is None:
             return cast("list[T]", list(pairs))
         if self._bad.are_allowed:
-            return [attempt(make_item, key, sample) for key, sample in pairs]
+            return attempt_each(make_item, pairs)
         items = []
         for key, sample in pairs:
             try:
@@ -162,7 +162,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
     def _checked_item(self, key: str, sample: bytes) -> T:
         """As `_checked_items`, for one sample."""
         if self._bad.are_allowed:
-            item: T = attempt(self._item, key, sample)
+            item: T = attempt_each(self._item, [(key, sample)])[0]
             return item
         try:
             return self._item(key, sample)

@@ -46,11 +46,6 @@ class LengthCheck:
         self._tail: object = None
         self._tail_epoch = 0
 
-    @property
-    def is_in_step(self) -> bool:
-        """Whether no commit has been behind the batches that were handed out."""
-        return not self._reads_ahead
-
     def note_word(self) -> None:
         """The program has accounted for those batches, or has been told of them."""
         _exit.settle(self._tail)
