@@ -47,8 +47,10 @@ FIRST_SEEDS = {
     "file order": 30_000_000_000,
     "refills": 20_000_000_000,
     "slow senders": 21_000_000_000,
+    "slow relays": 22_500_000_000,
     "readers": 100_000_000_000,
     "damage with readers": 104_000_000_000,
+    "halves": 128_000_000_000,
     "mixtures between peers": 202_000_000_000,
     "changes of the corpus": 400_000_000_000,
     "changes behind cuts": 413_000_000_000,
@@ -56,7 +58,15 @@ FIRST_SEEDS = {
     "takedowns": 700_000_000_000,
 }
 # These jobs are far larger than the others, and much alike, so they get one seed for so many of another kind.
-THINNED = {"slow senders": 20, "refills": 5, "slow owners": 50, "capped peers": 5, "stalls": 5}
+THINNED = {
+    "halves": 5,
+    "slow senders": 20,
+    "slow relays": 20,
+    "refills": 5,
+    "slow owners": 50,
+    "capped peers": 5,
+    "stalls": 5,
+}
 # Each round of seeds is as long as all before it, until so many have failed.
 FIRST_ROUND_SEEDS = 25
 ENOUGH_BREACHES = 5
@@ -89,7 +99,21 @@ TAKEDOWN_BUGS = {
         (GATE, "|it| it.asks >= self.watch.asks)", "|_| true)")
     ],
 }
+RELAY_TRANSPORT = "sender/src/relay_transport.rs"
+RELAY_BUGS = {
+    "await a credit for an offer that was taken back": [
+        (
+            RELAY_TRANSPORT,
+            "window.credit = Credit::None;",
+            "window.credit = Credit::AskedFor { number: 0 };",
+        )
+    ],
+    "forget the bursts that are taken back from a slow relay": [
+        (RELAY_TRANSPORT, "self.events.extend(taken.map(", "drop(taken.map(")
+    ],
+}
 BUGS = TAKEDOWN_BUGS | {
+    **RELAY_BUGS,
     "trust a sample that is decoded with a stored XOR": [
         (
             "worker/src/tasks/braid.rs",
@@ -98,6 +122,16 @@ BUGS = TAKEDOWN_BUGS | {
             sent.hash = reshuffle_plan::hash::hash(&bytes);
             return Output::of(header, mask.trailing_zeros() as usize, bytes, to_hash);""",
         ),
+    ],
+    "pass on the wrong half of a block": [
+        ("wire/src/address.rs", "takers.iter().position(", "takers.iter().rev().position(")
+    ],
+    "give half of a block to a worker whose seats hear both packets": [
+        (
+            "plan/src/grid/block.rs",
+            "[hearers[0] & !hearers[1], hearers[1] & !hearers[0]]",
+            "[hearers[0], hearers[1] & !hearers[0]]",
+        )
     ],
     "count on XORs that would not outlast a restart": [
         (
@@ -199,6 +233,9 @@ BUGS = TAKEDOWN_BUGS | {
     "release without reading back": [
         (CHECKS, "self.trust.note_release(now);", ""),
         (CHECKS, "self.trust.note_request(now)", ""),
+    ],
+    "put the read-back off though trainers ask": [
+        ("worker/src/event_loop/report.rs", "self.asking().is_none() && self.state", "self.state"),
     ],
     "ignore the term": [
         NODES_IGNORE_THE_TERM,
@@ -496,6 +533,7 @@ FOR_THE_SIMULATION_ONLY = {
     *TAKEDOWN_BUGS,
     "take a source's place in its rows from the present mix alone",
     "repeat no late fetch",
+    *RELAY_BUGS,
     "refill from no last owner",
     "refill from senders",
     "take a slice away from trainers that have gone back to it",
@@ -523,6 +561,7 @@ FOR_THE_SIMULATION_ONLY = {
     "take a write that a sync overtook for durable",
     "report side information before it is verified",
     "release without reading back",
+    "put the read-back off though trainers ask",
     "take the last epoch's discards for this one's",
     "discard the sample after the one that was read",
     "forget the key of a sample that was discarded",
@@ -530,7 +569,7 @@ FOR_THE_SIMULATION_ONLY = {
     "hand a release over before it is saved",
     "found a named job with no init",
     "believe a forged record",
-    *(name for name in BUGS if re.search("XOR|a step too|repeated sample|dropped", name)),
+    *(name for name in BUGS if re.search("XOR|half of a block|a step too|repeated sample|dropped", name)),
     *(name for name in BUGS if re.search("ballot|left out|broken machine|file order", name)),
     "take the validation part out of the spare",
     "forget the validation part of the released epoch when the members change",
@@ -542,9 +581,11 @@ ONLY_IN = {
     "takedown": "takedowns",
     r"\bmix\b": "mixes",
     "late fetch": "slow senders",
+    "credit|slow relay": "slow relays",
     "refill": "refills",
     "a stored XOR": "damage with readers",
     "XORs|a step too": "readers",
+    "half of a block": "halves",
     "repeated sample": "mixtures between peers",
     "dropped (samples|since)": "changes of the corpus",
     "what was dropped": "changes behind cuts",

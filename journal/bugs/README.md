@@ -205,6 +205,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
 - [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
 - [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
+- [Only a master's memory knew where a link had led](changes/only-a-masters-memory-knew-where-a-link-led.md)
+- [A declared move left the highest epoch, or another line's drops, behind](changes/a-move-left-more-behind.md)
+- [A cache that gave no age hid a takedown](changes/a-cache-with-no-age-hid-a-takedown.md)
+- [A takedown on a job's copy of an added manifest bound nothing](changes/a-takedown-on-a-copy-of-an-added-manifest.md)
+- [A view that was made through a link lay beside the link](changes/a-view-lay-beside-a-link.md)
 - [On WebDAV one takedown overwrote another, or left half a file](changes/webdav-overwrote-a-takedown.md)
 - [A link that moved on took a running job along](changes/a-link-took-a-job-along.md)
 - [The former manifest at a URL did not serve all jobs](changes/a-former-manifest-at-a-url-was-of-no-use.md)
@@ -365,6 +370,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A new master named a step that does not exist](masters/a-step-to-the-start-of-epoch-0.md)
 - [A standby repeated a launch that a silent master had begun](masters/a-standby-repeated-a-launch.md)
 - [A change of members that had given up undid a later one](masters/a-delayed-change-undid-a-later-one.md)
+- [A master that hung up could crash etcd](masters/a-master-could-crash-etcd.md)
 
 ## Launches
 
@@ -432,6 +438,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [New machines with a slower clock could not resume](launches/a-slower-clock-could-not-resume.md)
 - [A master's lease outlasted its machine's suspension](launches/a-lease-outlasted-a-suspension.md)
 - [A spare displaced a survivor](launches/a-spare-displaced-a-survivor.md)
+- [A late survivor's drop was lost](launches/a-late-survivors-drop-was-lost.md)
+- [`--replace` stopped a launch for a move that was then refused](launches/replace-stopped-a-launch-for-a-refused-move.md)
 - [A spare brought its old command into the next launch](launches/a-spare-brought-its-old-command.md)
 - [Places that stayed taken](launches/places-that-stayed-taken.md)
 - [Survivors waited for a machine whose command had ended](launches/survivors-waited-for-an-ended-command.md)
@@ -606,3 +614,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [A test measured a release's write with empty figures](tests/a-test-measured-empty-figures.md)
 - [A test of a slow disk was too quick under load](tests/a-test-of-a-slow-disk-was-too-quick.md)
+- [Tests that failed by chance](tests/tests-that-failed-by-chance.md)
