@@ -19,6 +19,7 @@ import pytest
 from cluster import PATIENCE_S, assert_whole, launch_port, output_of, wait_until
 from cluster.by_hand import Nodes
 from cluster.ports import free_port
+from open_bugs import bug_shows
 
 
 def write(folder: Path, count: int, prefix: str = "") -> dict[str, bytes]:
@@ -200,6 +201,29 @@ def test_a_worker_that_has_lost_its_record_trusts_no_added_sample(jobs: Site, tm
         header.write_bytes(b"damaged")
     jobs.start_worker("ours")
     assert_whole(jobs.nodes.epoch(1), corpus)
+
+
+def test_a_worker_that_once_lost_its_record_keeps_added_samples_through_later_restarts(
+    jobs: Site, tmp_path: Path
+) -> None:
+    jobs.start_sender("s0", "ours")
+    jobs.found("ours", "peers")
+    corpus = jobs.add("old")
+    for epoch in range(5):
+        assert_whole(jobs.nodes.epoch(epoch), corpus)
+        if epoch in (0, 3):
+            jobs.nodes.stop("w0")
+            for header in tmp_path.glob("w0/reshuffle.header*") if epoch == 0 else []:
+                header.write_bytes(b"damaged")
+            jobs.start_worker("ours")
+
+    def sent_for_the_last() -> int | None:
+        epochs = json.loads(jobs.nodes.command("status", "--json").stdout)["epochs"]
+        return next((it["link_bytes"] for it in epochs if it["epoch"] == 4), None)
+
+    sent = wait_until(sent_for_the_last, "status has the epoch")
+    with bug_shows():
+        assert sent < sum(map(len, jobs.added["old"].values())) / 2
 
 
 TRAINER = """

@@ -8,4 +8,6 @@
 
 **Fix.** Only settings that were saved with the store vouch for added samples, and names count. A slice ends with an addition that it reads.
 
+**Left.** The worker's note that ids may have changed their meaning is never cleared, so each later restart fetches all added samples again: 116 kB where a sound worker took 2 kB. No fix was tried. To clear it, the worker must know that no record of the overruled addition can be recovered from its disk.
+
 **Tests.** `test_a_worker_that_has_lost_its_record_trusts_no_added_sample`, `the_same_data_under_another_name_is_another_addition` and `a_slice_ends_with_an_addition_that_it_reads`.

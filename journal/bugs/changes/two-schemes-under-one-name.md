@@ -8,7 +8,7 @@
 
 **Fix.** Once a name has changes under one scheme, a job with another neither starts nor files a change under it. Two that both have changes from 0.5.0 go on as before.
 
-A trial that was already running still kept the samples, under either scheme, since a master read the change files only when a node joined. Now each look for takedowns also reads them for a named job with readers, and takes the drops that it lacks as if they were takedowns. So the trial writes no file for them. That doubles a look's requests, side by side.
+A trial that was already running still kept the samples, and under the same scheme some twenty short epochs passed before it heard, since a master read the change files only when a node joined. Now each look for takedowns also reads them for a named job with readers, and takes the drops that it lacks as if they were takedowns. So the trial writes no file for them. That doubles a look's requests, side by side.
 
 | option | why not |
 |---|---|
