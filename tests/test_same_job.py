@@ -154,7 +154,7 @@ def test_a_running_trial_serves_no_sample_that_its_namesake_drops(
         everything = keys_in(trial, 0)
         with up_in(tmp_path, "real", *line, "--transport", "peers") as job:
             assert drop(tmp_path, job.run, GONE).returncode == 0
-        # Only on a machine so busy that a look has given the files up may a later epoch be the first without it.
+        # The drop may come later only on a machine so busy that a look has given the files up.
         assert GONE not in keys_in(trial, 1) or time.monotonic() - began >= A_LOOK_WAITS_S
         epochs = count(2)
         wait_until(lambda: keys_in(trial, next(epochs)) == everything - {GONE}, "the trial lacks it too")
