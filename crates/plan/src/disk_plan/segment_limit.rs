@@ -24,8 +24,15 @@ impl DiskPlan {
         if !self.trainers_discard() {
             return self.segment_limit_with(0, 0, 0);
         }
-        let due = pace.segments_due(self.unread_samples(), self.totals().slice_samples);
-        self.segment_limit_with(self.headroom_bytes(), self.headroom_bytes() + self.leeway_bytes(), due)
+        let (unread, all, headroom) =
+            (self.unread_samples(), self.totals().slice_samples, self.headroom_bytes());
+        let (due, wanted) = (pace.segments_due(unread, all), pace.segments_wanted(unread, all));
+        match self.segment_limit_with(headroom, headroom + self.leeway_bytes(), due) {
+            limit if limit.max(due) < wanted => {
+                limit.max(self.segment_limit_with(headroom, headroom, wanted))
+            }
+            limit => limit,
+        }
     }
 
     pub(super) fn segment_limit_without_leeway(&self) -> u32 {
