@@ -49,3 +49,27 @@ One later epoch of the fifth row read 1.80. I take that for one slow pass on the
 That split is by difference, from runs with and without a limit on the cache. Side information is no part of the coming slice, so reading it checks nothing. With slices of 6 GB that makes 13.5 to 14 GB.
 
 **The 25 GB of the first slice** fit the second row: four slices in all, once trainers take 15 s or more. The early pass and the renewals then compete with them for the disk. Why they were slow in just that epoch did not show here, where they read 0.97 to 0.99 of a slice in the first epoch as in any other.
+
+## In a model
+
+`crates/worker/src/cache/tests/read_back_once.rs` drives the real cache by a clock, with a disk that needs 5 s a pass and a stream of 19 s. Cells are the passes in the sixth epoch. Nobody waited unless a cell says so.
+
+| trainers | before | now |
+|---|---|---|
+| ask after 5 s | 1.5 | 1.0 |
+| after 10 to 19 s | 2.0 | 1.0 |
+| after 25 or 100 s, or unevenly | 2.3 to 2.6 | 1.0 |
+| after 15 s, and the stream stalls for 4 s near its end | 2.5 | 1.25 |
+| after 15 s, with a pass of 25 s | 1.0, and 6.3 s of waiting | 1.0, and 6.6 s |
+| after 100 s, with passes of 8 to 15 s | 2.6 | 1.5 |
+| after 600 s, with a pass of 38 s and a stream of 230 | 2.4 | 1.0 |
+| validate for 40 s after each epoch | 7.6 | 2.0 |
+| always stop after a quarter | 2.0, and 5 s of waiting | 1.0 |
+
+My first version assumed a speed of 100 MB/s until the pass began, and so a slower disk made trainers wait in their first epoch. Hence the early 32nd. It also took a stream with over a second between samples for idle, and read three passes.
+
+## What it costs
+
+- Damage is found about a pass before the epoch, and not as the last one begins. If much must be fetched again, trainers wait for that.
+- Trainers wait, where they did not, if a pass is slower than the last four by over an eighth and 2.5 s, or if they have validated after every epoch and then do not. The wait is at most one pass.
+- A request that comes over 4.5 s after the pass still costs reads. No rule avoids that without a wait, since the promise leaves only those seconds.
