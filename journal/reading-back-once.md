@@ -14,7 +14,7 @@ After the request it begins at once, in step with the stream. The promise is kep
 | the request | the faster of the mean and the recent pace of discards; where the last epoch stopped; three quarters of the shortest of four lags from the last discard | Trainers that validate were expected too soon, and kept the disk reading for 30 s or more |
 | one pass | the slowest of the last four, and half as much again, which falls to an eighth | A fixed half cost half a pass wherever a pass takes much longer than 5 s |
 
-Hashes are renewed at 4.5 s, where it was 3.75. A new process reads a 32nd of its first slice early, to learn its disk's speed.
+Hashes are renewed at 4.5 s, where it was 3.75. A worker that has turned to the next plan before a release reads nothing back until then, since the release would void it. A new process reads a 32nd of its first slice early, to learn its disk's speed.
 
 **`ready` had to be split.** A master needs it long before trainers ask, to end a stream or go on to the next leg. A release needs one report that both asks and is ready.
 So a report that does not ask is ready once the slice is whole, verified and durable, and only one that asks, or ends an early start, waits for the read-back. The simulation's judge now demands a read-back of each such report, where it had looked only at the first of a run.

@@ -73,6 +73,8 @@ pub struct Demands {
     pub has_said_ready: bool,
     /// Whether nothing can be released before trainers ask anew, and they read nothing of the coming slice yet.
     pub may_put_off_checks: bool,
+    /// Whether the plan is for the epoch after a release that has yet to come, and will end the trust in all hashes.
+    pub is_ahead: bool,
 }
 
 impl SampleCache {

@@ -155,7 +155,8 @@ impl Worker {
             must_drain: self.state.as_ref()?.must_drain(),
             is_being_read: self.server.is_reading(),
             is_being_listed: self.trainers.listings.is_scanning,
-            may_put_off_checks: self.may_put_off_checks() || self.is_ahead(),
+            may_put_off_checks: self.may_put_off_checks(),
+            is_ahead: self.is_ahead(),
             ..self.demands
         };
         self.storage.cache_mut()?.poll(now, demands, &mut self.pool)

@@ -123,6 +123,7 @@ impl Checks {
     pub(super) fn follow(&mut self, now: Time, earlier: Demands, demands: Demands, policy: &Policy) {
         (self.trust.has_said_ready, self.trust.may_put_off) =
             (demands.has_said_ready, demands.may_put_off_checks);
+        self.trust.is_ahead = demands.is_ahead;
         let (held, missing) = (policy.plan.slice_progress().0, policy.plan.missing_records());
         self.trust.stream_end.follow(now, missing);
         self.credit_per_byte = u64::from(held.div_ceil(missing.max(1))).max(LEAST_CREDIT_PER_BYTE);

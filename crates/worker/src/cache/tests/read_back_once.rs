@@ -213,3 +213,17 @@ fn a_restarted_worker_does_not_call_its_slice_whole_before_it_has_hashed_it() {
     rig.settle();
     assert_eq!((rig.cache.is_whole(), rig.to_fetch()), (false, vec![3]));
 }
+
+#[test]
+fn nothing_is_read_back_for_a_plan_that_is_ahead_of_the_release_before_it() {
+    let mut rig = Job::running().rig;
+    rig.demands = Demands { is_ahead: true, may_put_off_checks: true, ..Demands::default() };
+    rig.follow(slice_of(SAMPLES), u64::MAX, &[]);
+    rig.now += ms(2000);
+    rig.run_only(|task| !is_check(task));
+    assert!(rig.tasks.is_empty());
+    rig.cache.follow_a_release(rig.now);
+    rig.demands = Demands { asked_for: Some((1, None)), ..Demands::default() };
+    rig.settle();
+    assert!(rig.cache.is_ready());
+}

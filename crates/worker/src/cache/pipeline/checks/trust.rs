@@ -37,6 +37,8 @@ pub struct Trust {
     pub has_said_ready: bool,
     /// See [`Demands::may_put_off_checks`](crate::cache::Demands::may_put_off_checks).
     pub may_put_off: bool,
+    /// See [`Demands::is_ahead`](crate::cache::Demands::is_ahead).
+    pub is_ahead: bool,
     pub epoch_end: EpochEnd,
     pub stream_end: StreamEnd,
     pub speed: Speed,
@@ -52,6 +54,7 @@ impl Trust {
             asked_in: None,
             has_said_ready: false,
             may_put_off: false,
+            is_ahead: false,
             epoch_end: EpochEnd::default(),
             stream_end: StreamEnd::default(),
             speed: Speed::new(),
@@ -98,6 +101,9 @@ impl Trust {
     }
 
     pub fn due(&self, now: Time, plan: &DiskPlan) -> Due {
+        if self.is_ahead {
+            return Due::Nothing;
+        }
         if self.asked_in.is_some() || !self.may_put_off {
             let is_awaited = self.asked_in.is_some() && !self.has_said_ready;
             return if is_awaited { self.renewal() } else { Due::Untrusted };
