@@ -52,7 +52,7 @@ mod scenario;
 mod shards;
 mod slow_relays;
 mod split;
-mod stragglers;
+pub mod stragglers;
 mod takedowns;
 mod trace;
 mod upgrade;

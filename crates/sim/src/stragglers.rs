@@ -92,6 +92,29 @@ impl Scenario {
     }
 }
 
+/// A job with no fault, in which one worker's port stands still at the end of a step until the link has sent all of the
+/// next. Then the script may restart every other worker. Returns the bytes of packets up to two releases later.
+pub fn bytes_around_a_run_on(restarts: bool) -> Result<u64, String> {
+    let mut scenario =
+        Scenario::plain(MemoryCorpus::new(vec![2000; 320], u32::MAX), 8, &mut Random::new(0, "run on"));
+    (scenario.link.bits_per_second, scenario.fault_mix) = (Some(1_000_000), FaultMix::Random);
+    (scenario.relays, scenario.longest_training) = (1, Duration::from_millis(20));
+    scenario.workers.iter_mut().for_each(|worker| worker.own_spare = Some(3.5));
+    let mut world = World::new(scenario, 0, Trace::default());
+    world.launcher.borrow_mut().restless = false;
+    let releases = |count| move |world: &World| world.judge.link.payload_by_release.len() >= count;
+    ensure!(world.run_until(world.now + 60 * STEP, releases(2))?, "script: no step was released");
+    world.run_for(STEP / 2)?;
+    world.network.cut(Host::Relay(0), Host::Worker(0), world.now + 5 * STEP / 2);
+    world.run_for(2 * STEP)?;
+    ensure!(world.judge.link.run_on_bytes.0 > 50_000, "script: the link has not run on");
+    if restarts {
+        (1..8).for_each(|worker| world.stop(Host::Worker(worker), STEP / 10, true));
+    }
+    ensure!(world.run_until(world.now + 60 * STEP, releases(4))?, "stuck: no epoch follows the restarts");
+    Ok(world.judge.link.payload_by_release[3] - world.judge.link.payload_by_release[1])
+}
+
 impl World {
     /// Between two releases, about one worker in five takes two to three steps' time for what a step brings it.
     /// In a job with faults that ends with those.

@@ -50,6 +50,13 @@ fn a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender() {
 }
 
 #[test]
+fn workers_that_restart_ahead_of_a_release_keep_what_the_next_stream_has_brought() {
+    let [calm, restarted] =
+        [false, true].map(|it| reshuffle_sim::stragglers::bytes_around_a_run_on(it).unwrap());
+    assert!(restarted <= calm + calm / 10, "{restarted} bytes with the restarts, and {calm} without");
+}
+
+#[test]
 fn a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade() {
     for is_forced in [true, false] {
         let marks = upgrade_after_one_side_is_lost(is_forced).unwrap();

@@ -63,6 +63,8 @@ pub struct EpochState {
     target: Option<Target>,
     /// Present if it is planned beyond that already.
     ahead: Option<Ahead>,
+    /// The serial of the release after which it last turned back, or after which an earlier process may have been ahead.
+    was_ahead_after: u64,
     phase: Phase,
     /// Since the plan that the cache follows.
     has_new_release: bool,
@@ -130,6 +132,7 @@ impl EpochState {
     pub fn new(name: String, disk: DiskLimit, memory: Memory, record: &JobRecord) -> Self {
         let decided = record.payload.clone();
         Self {
+            was_ahead_after: decided.serial(),
             name,
             disk,
             memory,
@@ -721,7 +724,7 @@ impl EpochState {
                 if is_inherited && self.job.open_serial() == 1 && self.disk.fixed_bytes().is_none() {
                     budget = budget.at_least(cache.store().capacity_bytes());
                 }
-                share
+                self.keeping_what_came_ahead(share, cache)
             }
             // A new master has yet to name a goal, and whatever is held may serve for that.
             Ok(_) => {

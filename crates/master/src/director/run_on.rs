@@ -23,11 +23,15 @@ impl Director {
     /// Names the next stream once only slow workers stand between the end of a step and its release.
     pub(super) fn run_on_if_due(&mut self) {
         let Some((goal, delivery)) = self.goal().zip(self.delivery.as_ref()) else { return };
-        let is_in_the_tail = delivery.over_at.is_some()
+        let link = &self.log.link;
+        // Without a cap a wait wastes nothing. Under loss, a worker's repairs would queue behind the next stream.
+        let would_gain = link.uses_relays() && link.bits_per_second.is_some() && link.loss.is_none();
+        let is_due = would_gain
+            && (delivery.over_at.is_some() && delivery.run_on.is_none())
             && self.log.proposed.is_none()
             && self.all_still_ask()
             && self.members().any(|(_, slot)| !slot.is_ready(goal.id));
-        if delivery.run_on.is_some() || !is_in_the_tail || !self.is_plain_step(goal) {
+        if !is_due || !self.is_plain_step(goal) {
             return;
         }
         mark!("the link runs on");
@@ -42,15 +46,11 @@ impl Director {
         self.delivery.as_mut().expect("there is a goal").run_on = Some(run_on);
     }
 
-    /// Whether one step leads to the goal and one leads on from it, over a link that a wait would waste. Under loss, a
-    /// worker's repairs would queue behind the next stream.
+    /// Whether one step leads to the goal and one leads on from it, for the same members and samples.
     fn is_plain_step(&self, goal: Goal) -> bool {
-        let (spec, state, link) = (self.spec(), &self.state, &self.log.link);
+        let (spec, state) = (self.spec(), &self.state);
         let has_one_leg = |epoch| Itinerary::new(&spec, epoch).last().is_first();
-        link.uses_relays()
-            && link.bits_per_second.is_some()
-            && link.loss.is_none()
-            && (goal.stream, goal.yields_room) == (Stream::Step, false)
+        (goal.stream, goal.yields_room) == (Stream::Step, false)
             && state.jump.is_none()
             && state.release.as_ref().is_some_and(|release| release.members == state.roster.members)
             && !spec.has_dropped_since(state.serial())

@@ -49,7 +49,7 @@ pub struct LinkWatch {
     counted_towards: BTreeMap<End, u64>,
     closed_serial: u64,
     /// Of the payload and the link's bytes since that: what has run on into the period after the open one.
-    run_on_bytes: (u64, u64),
+    pub run_on_bytes: (u64, u64),
     /// How many blocks have carried those.
     pub blocks: u64,
     /// What lost datagrams took on the wire as they were sent again over a connection, once for each worker.

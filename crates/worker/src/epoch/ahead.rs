@@ -4,7 +4,7 @@
 //! slice are still the master's. Any other directive than the one that was foreseen takes a new plan.
 
 use reshuffle_marks::mark;
-use reshuffle_plan::{DiskPlan, Stream};
+use reshuffle_plan::{DiskPlan, Share, Stream};
 use reshuffle_wire::{control::Release, local::Lease};
 
 use super::{EpochState, InHand, Phase, Slice};
@@ -106,12 +106,24 @@ impl EpochState {
             && self.late_shortfall(cache).is_none()
     }
 
-    /// Plans for the goal again. What has come of the next stream is lost.
+    /// A disk that has been ahead has given side information up for samples of the next step, so it keeps those. It
+    /// shows by having all of the goal's slice. XORs of dropped samples go only if a plan frees them.
+    pub(super) fn keeping_what_came_ahead(&self, share: Share, cache: &SampleCache) -> Share {
+        let may_have_been_ahead = self.was_ahead_after == self.job.serial()
+            && !self.is_ahead()
+            && (share.stream, self.spec.rounds()) == (Stream::Step, 1)
+            && self.spec.removals().is_empty()
+            && self.is_member()
+            && share.slice().all(|sample| cache.plan().holds(sample));
+        if may_have_been_ahead { share.also_keeping(cache.plan().held()) } else { share }
+    }
+
+    /// Plans for the goal again. What else comes of the next stream is lost.
     pub fn turn_back(&mut self) {
         if self.ahead.take().is_some() {
             mark!("a worker turns back to the goal");
             self.slice = Slice::Unplanned(self.leased().map(|(_, lease)| lease));
-            self.shortfall = None;
+            (self.shortfall, self.was_ahead_after) = (None, self.job.serial());
             self.plan_anew();
         }
     }
