@@ -347,6 +347,18 @@ fn even_one_of_many_workers_is_waited_for_while_it_awaits_its_turn() {
 }
 
 #[test]
+fn a_fetch_counts_towards_the_coming_release_though_the_link_has_run_on() {
+    let mut counters = Counters::default();
+    counters.follow_master(5, Some(5));
+    counters.follow_sender(6);
+    [Purpose::Stream, Purpose::Fetch].into_iter().for_each(|purpose| counters.count(purpose, 1, 10));
+    assert_eq!(
+        counters.report().map(|(serial, it)| (serial, it.link_bytes, it.fetch_bytes)),
+        [(6, 10, 0), (5, 10, 10)]
+    );
+}
+
+#[test]
 fn a_stream_that_ran_on_and_was_given_up_counts_towards_the_release_before_it() {
     let mut counters = Counters::default();
     counters.follow_master(5, Some(5));

@@ -62,7 +62,8 @@ impl Counters {
     }
 
     pub fn count(&mut self, purpose: Purpose, payload_bytes: u32, link_bytes: u64) {
-        let tally = self.tally();
+        // While the link runs on, fetches are what the coming release still waits for.
+        let tally = &mut self.counts[usize::from(purpose != Purpose::Stream && self.has_run_on())].1;
         tally.link_bytes += link_bytes;
         tally.payload_bytes += u64::from(payload_bytes).min(link_bytes);
         match purpose {

@@ -214,6 +214,17 @@ mod tests {
         assert_eq!(segment_limits, [512 - 128 - 16, 512 - 80 - 16, 512 - 16]);
     }
 
+    /// Neither kept discards nor the headroom may hold up a link that has had a head start.
+    #[test]
+    fn the_first_discards_go_to_a_stream_that_is_slower_than_the_trainers() {
+        let segment_limits = [30.0, 5.0].map(|training_s| {
+            let (mut plan, pace) = (after_reading(0..100), Pace::new(training_s, 10.0));
+            plan.unpin_discards_if_late(pace);
+            (plan.kept_discards().len(), plan.segment_limit(pace))
+        });
+        assert_eq!(segment_limits, [(100, 0), (16, 100 - 16)]);
+    }
+
     #[test]
     fn trainers_that_went_back_do_not_push_out_what_they_read_next() {
         let mut plan = after_reading(0..500);
