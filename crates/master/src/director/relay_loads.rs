@@ -14,7 +14,7 @@ use reshuffle_node::{LinkId, Time, machine::ms};
 use reshuffle_wire::control::{Intake, RelayLoad};
 
 /// An idle relay keeps one part to a busy one's so many, for what comes before it has heard from the master again.
-const BUSY_PARTS: u64 = 8;
+const BUSY_PARTS: u64 = 32;
 /// A new division takes an order to every relay, so among many it is made less often.
 const PAUSE_FOR_EACH_RELAY: Duration = Duration::from_micros(200);
 /// A relay is slow from twice the median lag and this much more.
@@ -128,10 +128,10 @@ mod tests {
     fn the_cap_goes_to_the_busy_relays() {
         let shares = |busy: [bool; 4]| {
             let relays = relays_with(busy.map(|it| (it, 0)));
-            [0, 1, 2, 3].map(|link| relays.share_of(LinkId(link), 1800))
+            [0, 1, 2, 3].map(|link| relays.share_of(LinkId(link), 6600))
         };
-        assert_eq!([shares([true; 4]), shares([false; 4])], [[450; 4]; 2]);
-        assert_eq!(shares([true, false, true, false]), [800, 100, 800, 100]);
+        assert_eq!([shares([true; 4]), shares([false; 4])], [[1650; 4]; 2]);
+        assert_eq!(shares([true, false, true, false]), [3200, 100, 3200, 100]);
     }
 
     #[test]
