@@ -101,11 +101,11 @@ TAKEDOWN_BUGS = {
 }
 RELAY_TRANSPORT = "sender/src/relay_transport.rs"
 RELAY_BUGS = {
-    "await a credit for an offer that was taken back": [
+    "await a second credit with no new offer": [
         (
             RELAY_TRANSPORT,
-            "window.credit = Credit::None;",
-            "window.credit = Credit::AskedFor { number: 0 };",
+            "link.state.credit = Credit::None;",
+            "link.state.credit = Credit::AskedFor { number: 0 };",
         )
     ],
     "forget the bursts that are taken back from a slow relay": [
