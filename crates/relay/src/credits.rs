@@ -8,34 +8,22 @@ use reshuffle_node::{LinkId, Outbox, Time, machine::ms};
 use reshuffle_wire::relay::{FromRelay, Offer};
 
 /// A sender that has neither used a credit nor given it up by then is stalled, and keeps no other waiting.
-const CREDIT_COUNTS_FOR: Duration = ms(750);
-/// A credit is granted this long before the link is free for its burst, and twice the time that bursts take to come.
-const LEAST_LEAD: Duration = ms(100);
-/// What is assumed of that time at first.
-const FIRST_ANSWER_TAKES: Duration = ms(75);
+const CREDIT_COUNTS_FOR: Duration = ms(500);
 
 pub struct Credits {
     /// Gives each relay its own order of senders, or all would call on the same one at once.
     seed: u64,
     /// Each sender's latest, until it is granted.
     offers: BTreeMap<LinkId, Offer>,
-    /// The bytes that each is expected to send, and when it was called on.
+    /// The bytes that each is expected to send, and until when.
     granted: BTreeMap<LinkId, (u64, Time)>,
     /// The place in that order of the last sender that had a turn.
     last_place: u64,
-    /// From a credit to its burst, smoothed. Senders may be far, and a credit may wait at the port behind workers' copies.
-    answers_take: Duration,
 }
 
 impl Credits {
     pub fn new(seed: u64) -> Self {
-        Self {
-            seed,
-            offers: BTreeMap::new(),
-            granted: BTreeMap::new(),
-            last_place: 0,
-            answers_take: FIRST_ANSWER_TAKES,
-        }
+        Self { seed, offers: BTreeMap::new(), granted: BTreeMap::new(), last_place: 0 }
     }
 
     /// Replaces all that the sender has offered or been granted.
@@ -46,15 +34,8 @@ impl Credits {
     }
 
     /// Notes a burst of the stream, and returns whether it was called for.
-    pub fn redeem(&mut self, now: Time, sender: LinkId) -> bool {
-        let Some((_, granted_at)) = self.granted.remove(&sender) else { return false };
-        self.answers_take = (3 * self.answers_take + (now - granted_at).min(CREDIT_COUNTS_FOR)) / 4;
-        true
-    }
-
-    /// How far ahead of the link to call for bursts.
-    pub fn lead(&self) -> Duration {
-        (LEAST_LEAD + 2 * self.answers_take).min(CREDIT_COUNTS_FOR)
+    pub fn redeem(&mut self, sender: LinkId) -> bool {
+        self.granted.remove(&sender).is_some()
     }
 
     pub fn has_offers(&self) -> bool {
@@ -63,14 +44,13 @@ impl Credits {
 
     /// Grants offers in turn, until the credits that are out come to `room_bytes`.
     pub fn grant(&mut self, now: Time, room_bytes: u64, out: &mut Outbox) {
-        let mut out_bytes: u64 =
-            self.granted.values().filter(|it| now < it.1 + CREDIT_COUNTS_FOR).map(|it| it.0).sum();
+        let mut out_bytes: u64 = self.granted.values().filter(|it| now < it.1).map(|it| it.0).sum();
         while out_bytes < room_bytes
             && let Some(&sender) = self.offers.keys().min_by_key(|&&it| self.places_ahead(it))
         {
             let Offer { number, bytes } = self.offers.remove(&sender).expect("it was just found");
             self.last_place = self.place(sender);
-            self.granted.insert(sender, (bytes.into(), now));
+            self.granted.insert(sender, (bytes.into(), now + CREDIT_COUNTS_FOR));
             out_bytes += u64::from(bytes);
             out.send(sender, &FromRelay::Credit { number });
         }

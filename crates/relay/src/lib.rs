@@ -219,7 +219,7 @@ impl Relay {
     /// Queues a message for the link. With no room, the end of a repair is passed on at once: an early end costs
     /// some parity, where one that never came would stall its worker.
     fn enqueue(&mut self, now: Time, sender: LinkId, content: Content, out: &mut Outbox) {
-        let has_credit = content.purpose() == Purpose::Stream && self.credits.redeem(now, sender);
+        let has_credit = content.purpose() == Purpose::Stream && self.credits.redeem(sender);
         let Some(refused) = self.link.push(Waiting { sender, arrived: now, content, has_credit }) else {
             return;
         };
@@ -371,7 +371,7 @@ impl Relay {
             return None;
         }
         let room_bytes = match intake {
-            Intake::Free => self.link.room_for_credits(now, self.credits.lead()),
+            Intake::Free => self.link.room_for_credits(now),
             Intake::OneByOne => {
                 u64::from(!self.link.has_stream_waiting() && !self.workers.is_delivering(now))
             }

@@ -12,6 +12,8 @@ use reshuffle_wire::{
 
 /// The senders' windows together hold this much of the link, which keeps it busy while a sender is off its core.
 const WINDOW_SECONDS: f64 = 0.1;
+/// A credit is granted so long before the link is free for its burst, which is time for a far sender to bring it.
+const CREDIT_LEAD_SECONDS: f64 = 0.25;
 /// For all senders and relays together.
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
 /// For one sender at one relay.
@@ -113,12 +115,12 @@ impl SharedLink {
     }
 
     /// How much more may be called for by credits. Other bursts do not count, or they could keep those out for good.
-    pub fn room_for_credits(&self, now: Time, lead: Duration) -> u64 {
+    pub fn room_for_credits(&self, now: Time) -> u64 {
         let lead_bytes = match self.cap {
             Cap::Unknown => 0,
             Cap::Unlimited => MAX_ALL_WINDOWS_BYTES,
             Cap::BitsPerSecond(rate) => {
-                ((rate as f64 / 8.0 * lead.as_secs_f64()) as u64).clamp(1, MAX_ALL_WINDOWS_BYTES)
+                ((rate as f64 / 8.0 * CREDIT_LEAD_SECONDS) as u64).clamp(1, MAX_ALL_WINDOWS_BYTES)
             }
         };
         let waiting = self.others.iter().filter(|it| it.has_credit).map(|it| it.content.link_bytes());

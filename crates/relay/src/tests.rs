@@ -495,9 +495,9 @@ fn to_workers(links: impl IntoIterator<Item = u64>) -> Receivers {
     Receivers::These(Vec::from_iter(links.into_iter().map(|link| address_of(&format!("w{link}"))))[..].into())
 }
 
-/// 16 senders keep offering large bursts for 10 s, and bring each so long after its credit, unless they are `stalled`.
+/// 16 senders keep offering large bursts for 10 s, and bring each 100 ms after its credit, unless they are `stalled`.
 /// Returns how many bursts of each have crossed, and the most that ever waited.
-fn bursts_against_credits(takes: Duration, stalled: &[u64]) -> (Vec<u64>, u64) {
+fn bursts_against_credits(stalled: &[u64]) -> (Vec<u64>, u64) {
     let (mut relay, out, senders) = (one_of_many(), &mut Outbox::default(), (10..26).map(LinkId));
     let offer = || ToRelay::Offer(Some(Offer { number: 1, bytes: BURST_BYTES as u32 }));
     for link in senders.clone() {
@@ -518,7 +518,7 @@ fn bursts_against_credits(takes: Duration, stalled: &[u64]) -> (Vec<u64>, u64) {
                 && matches!(message::decode(&head[LENGTH_BYTES..]), Ok(FromRelay::Credit { .. }))
                 && !stalled.contains(&link.0)
             {
-                on_their_way.push((now + takes, link));
+                on_their_way.push((now + ms(100), link));
             }
         }
         let waiting = |link| relay.senders.get(link).map_or(0, |it| it.received_bytes - it.forwarded_bytes);
@@ -530,19 +530,14 @@ fn bursts_against_credits(takes: Duration, stalled: &[u64]) -> (Vec<u64>, u64) {
 
 #[test]
 fn credits_keep_the_link_busy_for_far_senders_in_turn_with_two_bursts_at_the_relay() {
-    let (crossed, most_waiting) = bursts_against_credits(ms(100), &[]);
+    let (crossed, most_waiting) = bursts_against_credits(&[]);
     assert_eq!((crossed.iter().sum::<u64>(), most_waiting), (24, 2));
     assert!(crossed.iter().all(|bursts| (1..=2).contains(bursts)), "{crossed:?}");
 }
 
 #[test]
 fn a_stalled_sender_keeps_the_others_from_a_relay_only_for_a_moment() {
-    assert!(bursts_against_credits(ms(100), &[17]).0.iter().sum::<u64>() >= 22);
-}
-
-#[test]
-fn credits_go_out_earlier_where_bursts_are_slow_to_come() {
-    assert!(bursts_against_credits(ms(600), &[]).0.iter().sum::<u64>() >= 22);
+    assert!(bursts_against_credits(&[17]).0.iter().sum::<u64>() >= 23);
 }
 
 /// A burst for six of the workers goes out every 100 ms, for 20 s. The first so many acknowledge a byte each time,
