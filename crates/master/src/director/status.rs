@@ -12,6 +12,7 @@ use reshuffle_wire::{
 use super::{
     Director, Phase,
     callers::{NodeKind, SILENT_AFTER, WorkerSlot},
+    delivery::Delivery,
     erasure::problem_of,
     namesakes::CONTESTED,
 };
@@ -51,7 +52,8 @@ impl Director {
         self.add_open_waits(now, &mut status.open_waits);
         let goal = self.goal();
         let last_release_s = status.epochs.last().map(|last| last.released_unix_s);
-        let link_bytes = self.accounts.total(self.state.open_serial()).link_bytes;
+        let [open, run_on] = [0, 1].map(|ahead| self.accounts.total(self.state.open_serial() + ahead));
+        let link_bytes = open.plus(run_on).link_bytes;
         let sent = self.fraction_delivered();
         let filling = Some(&self.fill_speed.speedometer).filter(|_| sent < 1.0);
         status.next = Some(NextEpoch {
@@ -116,14 +118,15 @@ impl Director {
             let (held, all) = self.exchange_progress(goal);
             return held as f64 / all.max(1) as f64;
         }
-        match &self.delivery {
-            None => 0.0,
-            Some(delivery) if delivery.over_at.is_some() => 1.0,
-            Some(delivery) => delivery.segments.share_sent(|sender| {
-                let report = self.nodes.get(&sender).and_then(|node| node.kind.report());
-                report.map_or(0.0, |report| report.unreported_segments)
-            }),
-        }
+        self.delivery.as_ref().map_or(0.0, |delivery| self.share_sent(delivery))
+    }
+
+    pub(super) fn share_sent(&self, delivery: &Delivery) -> f64 {
+        let unreported_by = |sender| {
+            let report = self.nodes.get(&sender).and_then(|node| node.kind.report());
+            report.map_or(0.0, |report| report.unreported_segments)
+        };
+        if delivery.over_at.is_some() { 1.0 } else { delivery.segments.share_sent(unreported_by) }
     }
 
     fn is_straggling(&self, now: Time, slot: &WorkerSlot) -> bool {

@@ -116,6 +116,14 @@ impl SampleCache {
         self.pipeline.begin_plan(now, &self.policy);
     }
 
+    /// For a plan that began before its release, once that has come.
+    pub fn follow_a_release(&mut self, now: Time) {
+        self.policy.plan.cap_the_budget(None);
+        self.policy.changes += 1;
+        self.pipeline.checks.distrust_hashes(now);
+        self.pipeline.checks.schedule(now, &self.policy);
+    }
+
     /// Takes a sender's block, which is the part of `message` from `start` on.
     pub fn accept(&mut self, message: Buffer, start: usize) -> Result<(), Malformed> {
         let (header, header_bytes) = Header::parse(&message[start..])?;
@@ -180,6 +188,11 @@ impl SampleCache {
         let is_verified =
             is_complete && self.store().is_all_durable() && self.pipeline.checks.have_verified_the_slice();
         is_verified && !self.reservation.awaits_repack() && !self.policy.erasure.is_pending()
+    }
+
+    /// Whether no held sample is suspected of damage, and no erasure is under way.
+    pub fn has_no_doubts(&self) -> bool {
+        !self.pipeline.checks.has_urgent() && !self.policy.erasure.is_pending()
     }
 
     /// The percentage held of the coming slice.
