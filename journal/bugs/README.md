@@ -519,6 +519,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A repeated source crossed the link many times](transports/repeats-crossed-the-link-many-times.md)
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
+- [A sender whose bursts waited was taken for dead](transports/a-waiting-sender-was-taken-for-dead.md)
 - [Many reads of repeats took the link](transports/many-reads-of-repeats-took-the-link.md)
 
 ## Bytes and forecasts

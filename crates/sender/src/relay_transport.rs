@@ -25,6 +25,9 @@ use super::transport::{Asker, Burst, ChunkId, Event, FetchId, Room, Transport};
 /// A credit that has found no burst in this time is given up, and so are all offers once no burst has been ready for as long.
 const KEEP_UNUSED_FOR: Duration = ms(20);
 
+/// A relay hangs up on a sender that is silent for 3 s, and one that keeps talking is not pinged for its own silence.
+const SPEAK_AFTER: Duration = ms(1500);
+
 pub struct RelayTransport {
     incarnation: Incarnation,
     relays: RelayLinks<Window>,
@@ -59,6 +62,8 @@ struct Window {
     last_burst: u64,
     terms: Terms,
     credit: Credit,
+    /// When a burst last went this way, or a ping in answer to news.
+    spoke_at: Time,
     /// The ends and lengths of the bursts that went against credits, and have yet to cross. They take none of the window.
     credited: VecDeque<(u64, u64)>,
 }
@@ -125,6 +130,7 @@ impl Window {
         assert!(self.may_send_more(), "a burst was sent into a full window");
         self.sent_bytes += burst.frames.len() as u64;
         self.timed.get_or_insert((self.sent_bytes, now));
+        self.spoke_at = now;
     }
 
     /// Takes the relay's word that `bytes` have crossed in all, as far as that can be true.
@@ -213,8 +219,19 @@ impl Transport for RelayTransport {
         if let Some(dialled_at) = dialled_at {
             window.estimator.record_round_trip(now - dialled_at);
             window.estimator.begin(now);
+            window.spoke_at = now;
         }
-        match message::decode(body) {
+        let message = message::decode(body);
+        let is_news = match message {
+            Ok(FromRelay::Forwarded { bytes, .. }) => window.forwarded_bytes < bytes.min(window.sent_bytes),
+            Ok(FromRelay::Terms(_)) => true,
+            _ => false,
+        };
+        if is_news && now >= window.spoke_at + SPEAK_AFTER {
+            window.spoke_at = now;
+            out.send(link, &ToRelay::Ping);
+        }
+        match message {
             Ok(FromRelay::Forwarded { bytes, window_bytes }) => {
                 window.count_forwarded(now, bytes);
                 window.advertised_bytes = window_bytes;
@@ -427,6 +444,18 @@ mod tests {
             }
         }
         assert_eq!(bursts.map(|(_, count)| count), [1, 10, 10]);
+    }
+
+    #[test]
+    fn a_sender_whose_bursts_take_long_to_cross_does_not_fall_silent() {
+        let (transport, out) = (&mut with_two_relays([Terms::Window, Terms::Credit]), &mut Outbox::default());
+        (0..10).for_each(|_| _ = send_one(transport));
+        let pings_after = |&crossed: &u64| {
+            let said = FromRelay::Forwarded { bytes: crossed * BURST_BYTES, window_bytes: 1 };
+            transport.receive(ms(400 * crossed), LinkId(1), &message::encode(&said)[LENGTH_BYTES..], out);
+            out.actions.pop().is_some()
+        };
+        assert_eq!(Vec::from_iter((1..=10).filter(pings_after)), [4, 8]);
     }
 
     const LARGE: usize = 1 << 20;
