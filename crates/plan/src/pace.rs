@@ -8,6 +8,9 @@ use crate::SEGMENTS;
 /// for a link or a disk that stumbles.
 const MARGIN: f64 = 1.12;
 
+/// A little more than a disk of three slices has room for at a release.
+const HEAD_START: u32 = SEGMENTS / 4;
+
 /// The segments that the link can send while trainers read a slice. Only the wait and the bytes depend on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pace(u32);
@@ -20,6 +23,13 @@ impl Default for Pace {
 }
 
 impl Pace {
+    /// As [`Self::segments_due`], for room that costs the link nothing. A link that is slower than the trainers may have
+    /// run on before the release, and should not then rest until they have read as far.
+    pub(crate) fn segments_wanted(self, unread_samples: u32, slice_samples: u32) -> u32 {
+        let head_start = if self.0 <= SEGMENTS { HEAD_START } else { 0 };
+        (self.segments_due(unread_samples, slice_samples) + head_start).min(SEGMENTS)
+    }
+
     /// The pace of an epoch with these times. A link that is slower than the trainers need only be kept busy.
     pub fn new(training_s: f64, link_s: f64) -> Self {
         Self(((f64::from(SEGMENTS) * training_s / (link_s * MARGIN)) as u32).max(SEGMENTS))

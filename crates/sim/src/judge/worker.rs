@@ -18,8 +18,8 @@ use reshuffle_plan::{Arrival, Epoch, JobSpec, Membership, Needs, Portion, Sample
 use reshuffle_wire::{
     ballot::FromHolder,
     control::{
-        BallotNumber, Directive, EarlyStart, EffectiveLaunch, Goal, Release, RoleInfo, Term, ToMaster,
-        WorkerReport,
+        BallotNumber, Directive, EarlyStart, EffectiveLaunch, Goal, GoalId, Release, RoleInfo, Term,
+        ToMaster, WorkerReport,
     },
     local::{Entry, Holding, Lease, Refusal, Request, Response, SliceHeader},
     message,
@@ -84,6 +84,8 @@ struct Knowledge {
     /// Each release that it has been told of, with the first record that had it.
     told: Vec<(Release, BallotNumber)>,
     goal: Option<Goal>,
+    /// The stream that the link has run on into, since that goal was set.
+    run_on: Option<Goal>,
     coming_portion: Option<Portion>,
     /// An earlier release whose slice trainers may still read, since not all have asked for another; and its size.
     held_over: Option<(Release, u64)>,
@@ -240,6 +242,7 @@ impl WorkerWatch {
                 self.disk.heard_of_a_release();
             }
         }
+        known.run_on.take_if(|_| known.goal != goal);
         (known.goal, known.acknowledged) = (goal, false);
         let released = known.release.as_ref().map_or(roster, |release| &release.members);
         let is_overruled = known.release.as_ref().is_some_and(|release| known.launch.overrules(release));
@@ -252,6 +255,12 @@ impl WorkerWatch {
         known.coming_portion = coming;
         known.follow_the_ranks(self.setup.ranks);
         self.set_budget(is_new_release || divides_anew, slices)
+    }
+
+    pub fn runs_on(&mut self, goal: GoalId, next: GoalId) {
+        if let Some(goal) = self.process.goal.filter(|it| it.id == goal) {
+            self.process.run_on = Some(Goal { id: next, epoch: goal.epoch + 1, ..goal });
+        }
     }
 
     fn set_budget(&mut self, is_new_plan: bool, slices: &mut Slices) -> Verdict {
@@ -353,7 +362,10 @@ impl WorkerWatch {
                 self.course.greets(name, &info.course)
             }
             ToMaster::Worker(report) => self.reported(now, report, slices),
-            ToMaster::Needs { needs, .. } => self.check_needs(needs, slices),
+            ToMaster::Needs { goal, needs } => match self.process.run_on.filter(|it| it.id == *goal) {
+                Some(next) => self.check_needs_ahead(next, needs, slices),
+                None => self.check_needs(needs, slices),
+            },
             ToMaster::Vote(vote) => self.voted(vote),
             _ => Ok(()),
         }
@@ -420,7 +432,8 @@ impl WorkerWatch {
         let is_new = !mem::replace(&mut known.acknowledged, is_ready) && is_ready;
         let must_have_read_back = is_ready && (report.asking.is_some() || is_filling);
         let had_read_back = mem::replace(&mut known.has_read_back, must_have_read_back);
-        if must_have_read_back && (is_new || !had_read_back) {
+        // A worker that is ahead writes and frees while it waits, so each of its reports is a new claim.
+        if must_have_read_back && (is_new || !had_read_back || report.run_on.is_some()) {
             self.disk.check_read_back(known.vouched_for(), "acknowledged")?;
         } else if is_new {
             self.disk.check_durable(known.vouched_for(), "acknowledged")?;
@@ -497,6 +510,19 @@ impl WorkerWatch {
             ensure!(again.is_empty(), "promise 4: {name} has samples {again:?} sent again");
         }
         self.check_side_information(&arrivals, needs)
+    }
+
+    /// A worker that is behind has yet to get some of the grid's records, whose packets do not depend on them.
+    fn check_needs_ahead(&mut self, next: Goal, needs: &Needs, slices: &mut Slices) -> Verdict {
+        let roster = self.process.roster.as_ref().ok_or("a goal came before any roster")?;
+        let index = roster.index_of(&self.name).ok_or("a worker that is no member has needs")?;
+        match slices.spec.grid {
+            None => self.check_side_information(&slices.arrivals(next, roster, index), needs),
+            Some(_) if self.process.acknowledged => {
+                self.check_records(next, slices.share(next, roster, index, &self.disk.durable_records()))
+            }
+            Some(_) => Ok(()),
+        }
     }
 
     /// Where no disk has a fault or lacks room, what is durable must be enough to decode the whole coming slice.
