@@ -122,16 +122,25 @@ impl<H: Copy + Ord> Ballot<H> {
         let (attendance, grounds) = self.count_answers(base, circumstances)?;
         let (voters, quorum) = attendance.succession(members, grounds)?;
         let begins_anew = matches!(grounds.word, Some(Word::Found { .. } | Word::Launch { .. }));
-        let era = |number: BallotNumber| (number.launch, number.generation);
-        if quorum == Quorum::ByWord && !begins_anew && era(self.number) == era(base.number) {
+        if quorum == Quorum::ByWord && !begins_anew && self.number.era() == base.number.era() {
             return None;
         }
         let earlier_voters =
             base.open_lists().filter(|list| !begins_anew && **list != voters).cloned().collect();
         self.holders.retain(|_, (_, stage)| *stage != Stage::Asked);
         self.unsaved = Some(self.holders.len());
-        let (run, number) = (base.run, self.number);
-        Some(Record { run, number, voters, earlier_voters, is_committed: false, payload, seal: None })
+        let (run, number, ancestors) =
+            (base.run, self.number, base.ancestors.followed_by(base.number, self.number));
+        Some(Record {
+            run,
+            number,
+            voters,
+            earlier_voters,
+            ancestors,
+            is_committed: false,
+            payload,
+            seal: None,
+        })
     }
 
     fn count_answers<'a, P>(

@@ -67,11 +67,15 @@ impl<P> Holder<P> {
         Ok(())
     }
 
-    /// Takes a committed record, unless it has that or a later one. Returns whether it did.
+    /// Takes a committed record, unless it has that or a later one. A proposal that [passes over](Record::passes_over) it
+    /// gives way. Returns whether it did.
     ///
-    /// A ledger may learn only of a record that it has accepted. Otherwise an old one would end its being blank.
+    /// A ledger may learn only of a record that it has accepted, or in place of such a proposal. Otherwise an old one would end its being blank.
     pub fn learn(&mut self, committed: Record<P>) -> bool {
-        let is_news = committed.is_committed && self.record().map(Record::rank) < Some(committed.rank());
+        let is_news = committed.is_committed
+            && self
+                .record()
+                .is_none_or(|held| held.rank() < committed.rank() || held.passes_over(&committed));
         if is_news {
             *self = Self::new(self.promised, committed);
         }

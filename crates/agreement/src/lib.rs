@@ -11,6 +11,7 @@
 //!
 //! `docs/promises.md` states which faults this survives.
 
+mod ancestors;
 mod ballot;
 mod holder;
 mod newtype;
@@ -18,6 +19,7 @@ mod number;
 mod quorum;
 mod record;
 
+pub use ancestors::Ancestors;
 pub use ballot::{Ballot, Circumstances, Party};
 pub use holder::{Holder, Refused};
 pub use number::{BallotNumber, Generation, LaunchId, MasterId, Numbering, Term};

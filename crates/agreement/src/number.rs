@@ -32,6 +32,13 @@ pub struct BallotNumber {
     pub count: u64,
 }
 
+impl BallotNumber {
+    /// Only a launch or a ballot that passes by an operator's word begins another.
+    pub fn era(self) -> (LaunchId, Generation) {
+        (self.launch, self.generation)
+    }
+}
+
 /// Every worker is sent several numbers for each release, so they travel without field names.
 type Packed = (LaunchId, Generation, Term, MasterId, u64);
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, num::ParseIntError, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::BallotNumber;
+use crate::{Ancestors, BallotNumber};
 
 /// Random, and made when a job is founded. It tells apart two jobs with the same name and settings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,6 +80,9 @@ pub struct Record<P> {
     pub voters: Voters,
     /// Until it is committed: the other lists of voters that its ancestors had, back to the last committed one.
     pub earlier_voters: Vec<Voters>,
+    /// Empty once it is committed, and in the records of releases up to 0.5.0.
+    #[serde(default, skip_serializing_if = "Ancestors::is_empty")]
+    pub ancestors: Ancestors,
     /// False also if it was committed, and whoever has this copy was not told.
     pub is_committed: bool,
     pub payload: P,
@@ -91,13 +94,18 @@ impl<P> Record<P> {
     /// The base of a job's first ballot. Nobody holds it, and it has no voters, so only a founding or a
     /// launch passes on it.
     pub fn origin(run: RunId, payload: P) -> Self {
-        let (number, voters, earlier_voters) = Default::default();
-        Self { run, number, voters, earlier_voters, is_committed: true, payload, seal: None }
+        let (number, voters, earlier_voters, ancestors) = Default::default();
+        Self { run, number, voters, earlier_voters, ancestors, is_committed: true, payload, seal: None }
     }
 
     /// Of two copies, the one with the greater rank says more.
     pub fn rank(&self) -> (BallotNumber, bool) {
         (self.number, self.is_committed)
+    }
+
+    /// Whether this is a proposal that must give way to a committed record, though it outranks that. See [`Ancestors`].
+    pub fn passes_over(&self, other: &Self) -> bool {
+        other.is_committed && other.run == self.run && self.ancestors.pass_over(self.number, other.number)
     }
 
     /// A successor needs a quorum of each of these.
@@ -107,6 +115,12 @@ impl<P> Record<P> {
 
     /// This record once its ballot has passed. It must be sealed anew.
     pub fn committed(self) -> Self {
-        Self { earlier_voters: Vec::new(), is_committed: true, seal: None, ..self }
+        Self {
+            earlier_voters: Vec::new(),
+            ancestors: Ancestors::default(),
+            is_committed: true,
+            seal: None,
+            ..self
+        }
     }
 }

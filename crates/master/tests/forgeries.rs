@@ -61,10 +61,11 @@ fn a_blank_master_takes_a_sealed_copy_over_any_other_whichever_comes_first() {
 
 #[test]
 fn a_blank_master_that_only_a_liar_has_come_to_believes_no_part_of_a_forgery() {
-    let forgeries: [fn(&mut JobRecord); 5] = [
+    let forgeries: [fn(&mut JobRecord); 6] = [
         forge_release,
         |record| record.number.term.0 += 1,
         |record| record.is_committed = false,
+        |record| record.ancestors = record.ancestors.followed_by(record.number, record.number),
         |record| record.earlier_voters.push(record.voters.clone()),
         |record| record.voters = std::sync::Arc::new([("visitor".into(), record.voters["w0"])].into()),
     ];

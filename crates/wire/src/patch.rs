@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use reshuffle_agreement::{BallotNumber, RunId, Seal, Seat, Term, Voters};
+use reshuffle_agreement::{Ancestors, BallotNumber, RunId, Seal, Seat, Term, Voters};
 use reshuffle_plan::{Epoch, JobSpec, Membership, Portion};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,9 @@ pub struct Patch {
     /// Each against the new voters.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     earlier_voters: Vec<Entries<Seat>>,
+    /// Absent if they are the [usual ones](usual_ancestors).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ancestors: Option<Ancestors>,
 }
 
 /// This lets an `Arc` of it be compared by its address. A job's settings have no NaN.
@@ -111,6 +114,9 @@ impl Patch {
                 .iter()
                 .map(|list| entries(Some(&record.voters), list))
                 .collect(),
+            ancestors: Some(record.ancestors.clone()).filter(|it| {
+                *it != usual_ancestors(base.map(|it| it.number), record.number, record.is_committed)
+            }),
         }
     }
 
@@ -164,8 +170,16 @@ impl Patch {
         let Self { number, is_committed, seal, frontier, ref unknown, .. } = *self;
         let payload =
             Decisions { name, spec, roster, release, is_early, frontier, home, unknown: unknown.clone() };
-        Some(JobRecord { run, number, voters, earlier_voters, is_committed, payload, seal })
+        let ancestors =
+            self.ancestors.clone().unwrap_or_else(|| usual_ancestors(self.base, number, is_committed));
+        Some(JobRecord { run, number, voters, earlier_voters, ancestors, is_committed, payload, seal })
     }
+}
+
+/// A proposal nearly always follows the committed record that its holders have.
+fn usual_ancestors(base: Option<BallotNumber>, number: BallotNumber, is_committed: bool) -> Ancestors {
+    let base = base.filter(|_| !is_committed);
+    base.map_or_else(Ancestors::default, |base| Ancestors::default().followed_by(base, number))
 }
 
 fn entries<V: Clone + PartialEq>(old: Option<&BTreeMap<String, V>>, new: &BTreeMap<String, V>) -> Entries<V> {
@@ -216,11 +230,16 @@ mod tests {
             let seat = Seat { folder: FolderMark(7), process: ProcessMark(process) };
             Arc::new(members.names().iter().map(|name| (name.clone(), seat)).collect())
         };
+        let number = |count| BallotNumber { term: Term(1), count, ..BallotNumber::default() };
         let release = released.map(|members| Release { serial: count, epoch: 3, checkpoint: None, members });
         JobRecord {
-            number: BallotNumber { term: Term(1), count, ..BallotNumber::default() },
+            number: number(count),
             voters: seats(process),
             earlier_voters: (0..process).map(seats).collect(),
+            ancestors: (1..=process).fold(Ancestors::default(), |all, ago| {
+                all.followed_by(number(count.saturating_sub(ago.into())), number(count))
+            }),
+            is_committed: process == 0,
             ..JobRecord::origin(
                 RunId(1),
                 Decisions { release, ..Decisions::first(None, spec, members.clone()) },

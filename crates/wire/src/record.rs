@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 pub use reshuffle_agreement::Seat;
-use reshuffle_agreement::{BallotNumber, FolderMark, Holder, ProcessMark, Record, RunId};
+use reshuffle_agreement::{Ancestors, BallotNumber, FolderMark, Holder, ProcessMark, Record, RunId};
 use reshuffle_plan::{Epoch, JobId, JobSpec, Membership, SchemeKind, grid::GridKey};
 use serde::{Deserialize, Serialize};
 
@@ -162,6 +162,8 @@ pub struct RecordLabel {
     pub job: JobKey,
     pub run: RunId,
     pub number: BallotNumber,
+    #[serde(default, skip_serializing_if = "Ancestors::is_empty")]
+    pub ancestors: Ancestors,
     pub is_committed: bool,
     /// As [`JobSpec::changes_mark`].
     pub changes: u64,
@@ -177,6 +179,7 @@ impl RecordLabel {
             job: JobKey::of(&payload.spec),
             run,
             number,
+            ancestors: record.ancestors.clone(),
             is_committed,
             changes: payload.spec.changes_mark(),
             is_founding: payload.are_the_first(),
@@ -191,6 +194,11 @@ impl RecordLabel {
     pub fn gives_way_to(&self, other: &Self) -> bool {
         let is_same_job = (&self.name, self.job.id) == (&other.name, other.job.id);
         is_same_job && self.is_unfinished_founding() && !other.is_founding
+    }
+
+    /// As [`Record::passes_over`].
+    pub fn passes_over(&self, other: &Self) -> bool {
+        other.is_committed && other.run == self.run && self.ancestors.pass_over(self.number, other.number)
     }
 
     /// Of two copies of one run, the one with the greater rank says more.

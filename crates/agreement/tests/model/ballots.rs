@@ -102,7 +102,12 @@ impl Case {
         }
         let worker = || Party::Worker { name: NAMES[place / 2].into(), seat: self.as_seen(seat) };
         attempt.ballot.ask(seat.process, if is_ledger { Party::Ledger } else { worker() });
-        let number = attempt.ballot.number();
+        let (number, known) = (attempt.ballot.number(), attempt.latest_copy);
+        if let Some(committed) = self.guests_record(&state, known)
+            && state.node(place).holder.record().is_some_and(|held| held.passes_over(&committed))
+        {
+            state.node_mut(place).holder.learn(committed);
+        }
         let mut held = state.node_mut(place).holder.promise(RUN, number).ok()?;
         if is_ledger && self.is_weak(Weakness::BlankLedgerVouches) {
             held.get_or_insert(BallotNumber::default());
@@ -122,6 +127,13 @@ impl Case {
 
     fn shown_to(&self, state: &State, master: usize) -> Option<BallotNumber> {
         (self.has_a_guest && master == GUESTS_MASTER).then(|| state.latest_commit())?
+    }
+
+    /// The record that a ballot has heard of from the guest. Proposals that pass over it give way.
+    fn guests_record(&self, state: &State, number: Option<BallotNumber>) -> Option<Record<RecordIx>> {
+        let is_known = self.has_a_guest && !self.is_weak(Weakness::ProposalsNameNoAncestors);
+        let mut records = state.records.iter().map(|it| &it.record).filter(|_| is_known);
+        records.find(|it| Some(it.number) == number).cloned()
     }
 
     /// A standby promises nothing. It only shows its copy.
@@ -184,7 +196,8 @@ impl Case {
                 }
             }
         }
-        if attempt.latest_copy > Some(base.number) {
+        let shown = self.guests_record(state, attempt.latest_copy);
+        if attempt.latest_copy > Some(base.number) || shown.is_some_and(|it| base.passes_over(&it)) {
             return None;
         }
         let circumstances = Circumstances {

@@ -42,6 +42,8 @@ pub enum Weakness {
     StandbysAreNotAsked,
     /// A master reports only its ledger, and not a later record that a guest has shown it.
     ShownRecordsAreNotReported,
+    /// A proposal outranks a committed record that it does not descend from.
+    ProposalsNameNoAncestors,
     FoldersVouchAsEtcdDoes,
     /// A launch needs the other ledger only if none of its workers has run throughout.
     AWorkerVouchesForALaunch,

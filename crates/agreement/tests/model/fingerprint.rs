@@ -65,7 +65,12 @@ pub fn fingerprint(state: &State) -> u64 {
     hash.add(names.map(of_name).fold(0, u64::wrapping_add));
     (FIRST_LEDGER..PLACES).for_each(|place| add_place(&mut hash, place));
     for it in state.records.iter() {
-        hash.add(u64::from(it.record.is_committed) << 32 | u64::from(it.line) << 16 | rank(it.record.number));
+        hash.add(
+            (it.record.ancestors.len() as u64) << 40
+                | u64::from(it.record.is_committed) << 32
+                | u64::from(it.line) << 16
+                | rank(it.record.number),
+        );
     }
     for attempt in &state.attempts {
         hash.add(attempt.as_ref().map_or(0, |it| {

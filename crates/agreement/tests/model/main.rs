@@ -175,11 +175,37 @@ fn the_faults_beyond_the_stated_limits_do_fork_a_job() {
 
 /// A guest keeps no promise, so a proposal that was forgotten can come back and outrank its record.
 #[test]
-#[ignore = "a known issue"]
 fn a_guests_record_outlasts_a_forgotten_proposal() {
     let put_back = with_a_guest(&[(OldDisk, 2), (OldLedger, 1)]);
-    let outcome = search(&Case { workers: 2, least_voters: 2, has_old_inits: false, ..put_back });
-    assert!(outcome.fork.is_none(), "{outcome:?}");
+    let case = Case { workers: 2, least_voters: 2, has_old_inits: false, ..put_back };
+    let [with_the_rule, without] = [None, Some(Weakness::ProposalsNameNoAncestors)]
+        .map(|weakness| search(&Case { weakness, ..case.clone() }));
+    println!("{with_the_rule:?} with the rule, and without it {without:?}");
+    assert!(with_the_rule.fork.is_none() && without.fork.is_some());
+}
+
+#[test]
+#[ignore]
+fn explore() {
+    for (workers, least_voters, ballots, interleaves, most_faults) in [
+        (2, 2, 3, false, 4),
+        (2, 1, 3, false, 3),
+        (3, 2, 2, false, 3),
+        (3, 2, 3, false, 3),
+        (2, 2, 3, true, 3),
+    ] {
+        let put_back = with_a_guest(&[(OldDisk, ANY), (OldLedger, ANY)]);
+        let case = Case {
+            workers,
+            least_voters,
+            ballots,
+            interleaves,
+            most_faults,
+            has_old_inits: false,
+            ..put_back
+        };
+        println!("{:?} {:?}", (workers, least_voters, ballots, interleaves, most_faults), search(&case));
+    }
 }
 
 #[test]

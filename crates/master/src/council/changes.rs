@@ -145,11 +145,14 @@ impl Council {
         Decisions { frontier: highest.or(decided.frontier), ..decided }
     }
 
-    /// Whether a holder's record must be fetched before it is overwritten. A proposal that was passed over need not be.
+    /// Whether a holder's record must be fetched before it is overwritten. A proposal that was passed over need not be. One
+    /// that was forgotten must, since it may have been committed unknown to its holder.
     pub(super) fn may_have_unknown_changes(&self, theirs: &RecordLabel) -> bool {
         self.records.latest_label().is_some_and(|ours| {
             let has_other_changes = ![0, ours.changes].contains(&theirs.changes)
-                && (theirs.is_committed || !are_of_one_line(ours, theirs))
+                && (theirs.is_committed
+                    || !are_of_one_line(ours, theirs)
+                    || self.records.is_passed_over_by(theirs))
                 && !self.changes.taken_in.contains(&(theirs.run, theirs.changes));
             let may_be_further = theirs.job.grid.is_some()
                 && theirs.number < ours.number

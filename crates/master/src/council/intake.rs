@@ -76,7 +76,11 @@ impl RunsSeen {
     const MOST: usize = 8;
 
     fn latest(&mut self, shown: JobRecord) -> JobRecord {
-        let latest = self.0.remove(&shown.run).filter(|known| known.rank() > shown.rank()).unwrap_or(shown);
+        let latest = self
+            .0
+            .remove(&shown.run)
+            .filter(|known| known.rank() > shown.rank() && !known.passes_over(&shown))
+            .unwrap_or(shown);
         if self.0.len() == Self::MOST {
             self.0.pop_first();
         }
@@ -241,12 +245,13 @@ impl Council {
         let is_ahead = holder.record.as_ref().is_some_and(|label| self.is_ahead(label));
         let remote = self.remotes.entry(link).or_insert_with(|| Remote::ledger(now, holder.clone()));
         // The report may be older than a proposal that is on its way there.
-        if holder.record.as_ref().map(RecordLabel::rank)
-            > remote.summary.record.as_ref().map(RecordLabel::rank)
-        {
+        let (known, reported) = (remote.summary.record.as_ref(), holder.record.as_ref());
+        let has_given_way = known.zip(reported).is_some_and(|(known, it)| known.passes_over(it));
+        let is_forgotten = reported.is_some_and(|it| self.records.is_passed_over_by(it));
+        if has_given_way || reported.map(RecordLabel::rank) > known.map(RecordLabel::rank) {
             remote.summary = holder;
         }
-        remote.is_examined &= !is_ahead;
+        remote.is_examined &= !is_ahead && !is_forgotten;
         if let Some(record) = shown.and_then(|patch| patch.apply(None)) {
             self.take_shown_record(link, record, out);
         }
@@ -275,7 +280,9 @@ impl Council {
     pub(super) fn shown_record_for(&self, theirs: Option<&RecordLabel>) -> Option<&JobRecord> {
         let record = self.current().filter(|it| it.is_committed && is_news_to(theirs, it))?;
         let saved = self.ledger.durable().record();
-        let is_saved = saved.is_some_and(|own| own.run == record.run && own.number >= record.number);
+        let is_saved = saved.is_some_and(|own| {
+            own.run == record.run && own.number >= record.number && !own.passes_over(record)
+        });
         let is_held = theirs.is_some() || self.run_of_the_workers().is_some();
         (!is_saved && is_held && self.config.sealer.accepts(record)).then_some(record)
     }
@@ -288,7 +295,9 @@ impl Council {
 
     fn is_ahead(&self, theirs: &RecordLabel) -> bool {
         self.records.latest_label().is_none_or(|ours| {
-            if ours.run == theirs.run || self.is_launch_pending() {
+            if ours.passes_over(theirs) || self.records.is_passed_over_by(theirs) {
+                theirs.is_committed
+            } else if ours.run == theirs.run || self.is_launch_pending() {
                 // Under new credentials, nobody could prove that our proposal was committed. A ballot settles that.
                 let is_unprovable = || self.latest().is_some_and(|it| !self.config.sealer.accepts(it));
                 theirs.rank() > ours.rank() && !(theirs.number == ours.number && is_unprovable())
@@ -363,8 +372,24 @@ impl Council {
             }
             self.intake.doubt.take_if(|doubt| doubt.worker == name);
         }
+        self.correct_a_forgotten_proposal(link, out);
         self.remotes[&link].summary.record.iter().for_each(|label| self.records.pass_over(label));
         self.remotes.entry(link).and_modify(|remote| remote.is_examined = true);
+    }
+
+    /// Gives the current record to a holder whose proposal passes over that. No ballot could count its answer before.
+    fn correct_a_forgotten_proposal(&mut self, link: LinkId, out: &mut Outbox) {
+        // Under etcd the other masters promise nothing, and take no record.
+        let is_a_mere_copy = self.has_etcd() && self.peers.has(link);
+        let is_forgotten = |held: &mut RecordLabel| self.records.is_passed_over_by(held);
+        if let Some(held) = self.remotes.get_mut(&link).map(|it| &mut it.summary.record)
+            && held.take_if(is_forgotten).is_some()
+            && let Some(patch) = self.records.patch_to_current(held)
+            && !is_a_mere_copy
+        {
+            mark!("a forgotten proposal gives way");
+            self.send(link, ToHolder::Commit(patch), out);
+        }
     }
 
     /// Takes the answer to a `Fetch`.
@@ -501,6 +526,15 @@ impl Council {
             ..Intake::default()
         };
         self.numbering.hear(record.number);
+        if self.ledger.record().is_some_and(|own| own.passes_over(&record)) {
+            self.ledger.commit(record.clone());
+        }
+        mark!("a forgotten proposal gives way", self.latest().is_some_and(|it| it.passes_over(&record)));
+        let label = RecordLabel::of(&record);
+        for remote in self.remotes.values_mut() {
+            let is_passed_over = remote.summary.record.as_ref().is_some_and(|it| label.passes_over(it));
+            remote.is_examined &= !is_passed_over;
+        }
         self.records.add(record);
         self.start_from_latest(follows, is_from_a_worker);
     }
@@ -580,7 +614,9 @@ fn summary(record: &JobRecord) -> String {
 
 /// Whether a master that has no record, or this latest one, lacks the record of its own run.
 fn is_news_to(latest: Option<&RecordLabel>, record: &JobRecord) -> bool {
-    latest.is_none_or(|it| it.run == record.run && it.number < record.number)
+    latest.is_none_or(|it| {
+        it.run == record.run && it.number < record.number || it.passes_over(&RecordLabel::of(record))
+    })
 }
 
 /// Whether two copies of one record would give other slices.

@@ -102,9 +102,9 @@ impl OwnLedger {
         Ok(())
     }
 
-    /// Notes that the record which it has accepted was committed.
+    /// Notes that the record which it has accepted was committed, or one that this passes over.
     pub fn commit(&mut self, committed: JobRecord) {
-        if self.record().is_some_and(|held| held.number == committed.number) {
+        if self.record().is_some_and(|held| held.number == committed.number || held.passes_over(&committed)) {
             self.is_save_due |= self.holder.learn(committed);
         }
     }

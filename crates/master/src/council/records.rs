@@ -80,6 +80,11 @@ impl Records {
         }
     }
 
+    /// Whether a holder's record is a forgotten proposal, which must give way to the current one.
+    pub fn is_passed_over_by(&self, theirs: &RecordLabel) -> bool {
+        self.current.as_ref().is_some_and(|(_, current)| theirs.passes_over(current))
+    }
+
     pub fn is_current_outdated(&self) -> bool {
         self.is_current_outdated
     }

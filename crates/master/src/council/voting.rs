@@ -385,7 +385,10 @@ impl Council {
             ToHolder::Commit(patch) => self.ledger.commit(patch.apply(self.ledger.record()).ok_or(Refused)?),
         }
         let held = self.ledger.record().ok_or(Refused)?;
-        if self.latest().is_none_or(|it| it.run != held.run || it.rank() < held.rank()) {
+        if self
+            .latest()
+            .is_none_or(|it| it.run != held.run || it.rank() < held.rank() || it.passes_over(held))
+        {
             self.adopt(held.clone(), false);
         }
         Ok(())

@@ -260,6 +260,7 @@ impl Job {
                 break;
             }
         }
+        assert_ne!(self.answer, Some(Order::Overtaken), "that is no refusal");
         matches!(self.answer, Some(Order::Status(_)))
     }
 

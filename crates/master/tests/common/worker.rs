@@ -58,6 +58,10 @@ pub fn obey(holder: &mut JobHolder, order: &Order) -> Result<Option<FromHolder>,
             holder.accept(patch.apply(holder.record()).ok_or(Refused)?)?;
             Some(FromHolder::Saved(patch.number()))
         }
+        Order::Ballot(ToHolder::Commit(patch)) => {
+            holder.learn(patch.apply(holder.record()).ok_or(Refused)?);
+            None
+        }
         Order::Ballot(ToHolder::RollCall) => Some(FromHolder::Present),
         Order::Direct(directive) => {
             if let Some(patch) = &directive.record {
