@@ -44,4 +44,4 @@ This is the first limit of the fault model, in which a ledger and workers go bac
 - *Wait whenever an uncommitted record outranks a guest's committed one.* A power cut during any ballot leaves just that, with any former member connected, and such a job is promised to go on.
 - *Have each proposal name its ancestors,* back to the last committed one. That tells the two apart, at the price of a stored list and of a new refusal for whoever holds P. It does nothing if P was committed too.
 
-The second is a fix that is left to try. `a_guests_record_outlasts_a_forgotten_proposal` is the expected failure.
+The second [was built later](proposals-name-their-ancestors.md), and needed no refusal.

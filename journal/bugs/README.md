@@ -351,6 +351,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A worker kept to a founding that was cut short](masters/a-worker-kept-to-an-unfinished-founding.md)
 - [A repeated source blocked an eviction](masters/a-repeated-source-blocked-an-eviction.md)
 - [A ballot overtook the fetch of a guest's record](masters/a-ballot-overtook-a-guests-record.md)
+- [A forgotten proposal undid a committed record](masters/a-forgotten-proposal-undid-a-commit.md)
 - [A standby voted over a record that it knew](masters/a-standby-voted-over-a-record-that-it-knew.md)
 - [A late founding hid a forced record](masters/a-late-founding-hid-a-forced-record.md)
 - [An unconfirmed `members add` stopped the job for good](masters/an-unconfirmed-add-stopped-the-job.md)

@@ -186,6 +186,6 @@ situations! {
 }
 
 #[test]
-fn a_standby_does_not_repeat_a_launch_that_a_silent_master_had_begun() {
+fn a_launch_waits_for_a_silent_master() {
     check(500_000_323, &["a launch waits for a silent master"]);
 }

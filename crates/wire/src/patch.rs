@@ -125,6 +125,10 @@ impl Patch {
         self.number
     }
 
+    pub fn is_committed(&self) -> bool {
+        self.is_committed
+    }
+
     /// Absent if it is for another record than `held`, or makes no sense.
     pub fn apply(&self, held: Option<&JobRecord>) -> Option<JobRecord> {
         let base = match self.base {

@@ -10,7 +10,7 @@ Both of those workers then lost their disks, and came to the standby. It founded
 **Fix.** A master also waits for every ledger if it, or a worker, has promised a ballot of this launch to a master that is now silent. The wait only takes ballots away from those that the model allows.
 Masters that merely compete hear each other, so they can still begin without a third that does not run.
 
-**Test.** `a_standby_does_not_repeat_a_launch_that_a_silent_master_had_begun`.
+**Test.** `a_launch_waits_for_a_silent_master` runs the seed. The judge of ballots fails any launch that lacks a ledger.
 
 **Cost.** With no etcd, if a launch's first master dies for good between asking for promises and its proposal, the standby cannot begin that launch. It must be launched again.
 A master that restarts in that moment has a new id, so the launch then needs every listed master.

@@ -185,27 +185,20 @@ fn a_guests_record_outlasts_a_forgotten_proposal() {
 }
 
 #[test]
-#[ignore]
-fn explore() {
-    for (workers, least_voters, ballots, interleaves, most_faults) in [
-        (2, 2, 3, false, 4),
-        (2, 1, 3, false, 3),
-        (3, 2, 2, false, 3),
-        (3, 2, 3, false, 3),
-        (2, 2, 3, true, 3),
-    ] {
-        let put_back = with_a_guest(&[(OldDisk, ANY), (OldLedger, ANY)]);
-        let case = Case {
-            workers,
-            least_voters,
-            ballots,
-            interleaves,
-            most_faults,
-            has_old_inits: false,
-            ..put_back
-        };
-        println!("{:?} {:?}", (workers, least_voters, ballots, interleaves, most_faults), search(&case));
-    }
+#[ignore = "takes minutes; `make model` runs it"]
+fn a_guests_record_outlasts_disks_that_are_put_back_in_a_deeper_search() {
+    let put_back = Case { has_old_inits: false, ..with_a_guest(&[(OldDisk, ANY), (OldLedger, ANY)]) };
+    let cases = [
+        Case { workers: 2, least_voters: 2, most_faults: 4, ..put_back.clone() },
+        Case { workers: 2, most_faults: 3, ..put_back.clone() },
+        Case { workers: 2, least_voters: 2, interleaves: true, most_faults: 3, ..put_back.clone() },
+        Case { workers: 3, least_voters: 2, most_faults: 3, ..put_back },
+    ];
+    cases.par_iter().with_max_len(1).for_each(|case| {
+        let outcome = search(case);
+        println!("{outcome:?} in {case:?}");
+        assert!(outcome.fork.is_none(), "{outcome:?} in {case:?}");
+    });
 }
 
 #[test]

@@ -13,6 +13,7 @@ use reshuffle_plan::Membership;
 use reshuffle_wire::{
     ballot::{FromHolder, LedgerReport, ToHolder},
     control::{BallotNumber, LaunchId, MasterId, Order, RoleInfo, RunId, Term, ToMaster},
+    patch::Patch,
     record::{HolderSummary, JobHolder, JobRecord, seat_of},
 };
 
@@ -66,6 +67,8 @@ pub struct BallotWatch {
     silence: SilenceWatch,
     /// The true records that it has been shown, or has made.
     known: BTreeSet<BallotNumber>,
+    /// Those of them that it has been shown, or has made, as committed.
+    known_as_committed: BTreeSet<BallotNumber>,
     /// One that another master has just proposed to it here. It refuses that by hanging up at once.
     offered: Option<(End, BallotNumber)>,
     /// The last of those that a holder has sent it, if that was news.
@@ -94,6 +97,12 @@ impl BallotWatch {
             votes: Votes::new(if has_etcd { 0 } else { scenario.masters - 1 }, HolderSummary::of(found)),
             silence: SilenceWatch::new(scenario),
             known: found.record().map(|record| record.number).into_iter().collect(),
+            known_as_committed: found
+                .record()
+                .filter(|it| it.is_committed)
+                .map(|it| it.number)
+                .into_iter()
+                .collect(),
             offered: None,
             last_fetched: None,
             runs: BTreeMap::new(),
@@ -118,8 +127,20 @@ impl BallotWatch {
         self.known.iter().copied().rfind(|&number| self.has_made(number))
     }
 
+    /// The latest first, without any proposal that the master must know to pass over a committed record.
     fn known<'a>(&self, records: &'a Records) -> impl Iterator<Item = &'a JobRecord> {
-        self.known.iter().rev().filter_map(|&number| Some(&records.get(number)?.record))
+        let gives_way = |it: &JobRecord| {
+            let last_commit = self.known_as_committed.range(..=it.number).next_back();
+            last_commit.is_some_and(|&last| {
+                it.ancestors.pass_over(it.number, last) && records.passes_over(it.number, last)
+            })
+        };
+        let known = self.known.iter().rev().filter_map(|&number| Some(&records.get(number)?.record));
+        known.filter(move |it| !gives_way(it))
+    }
+
+    fn note_if_committed(&mut self, patch: &Patch) {
+        self.known_as_committed.extend(patch.is_committed().then(|| patch.number()));
     }
 
     pub fn takes_a_turn(&mut self, now: Time, records: &Records) {
@@ -146,6 +167,10 @@ impl BallotWatch {
             ToMaster::Ballot(ToHolder::Propose(patch)) => {
                 self.offered = self.known.insert(patch.number()).then_some((at, patch.number()))
             }
+            ToMaster::Ballot(ToHolder::Commit(patch)) => {
+                self.known.insert(patch.number());
+                self.note_if_committed(patch);
+            }
             _ => {}
         }
     }
@@ -154,11 +179,13 @@ impl BallotWatch {
         self.votes.heard(at, vote);
         if let FromHolder::Record(patch) = vote {
             self.last_fetched = Some(patch.number()).filter(|&number| self.known.insert(number));
+            self.note_if_committed(patch);
         }
     }
 
     pub fn heard_report(&mut self, at: End, report: &LedgerReport) {
         self.votes.ledger_reported(at.peer, report);
+        report.shown.iter().for_each(|patch| self.note_if_committed(patch));
         if let Some(number) = report.shown.as_ref().map(|patch| patch.number())
             && self.known.insert(number)
         {
@@ -278,6 +305,7 @@ impl BallotWatch {
         let savers = self.votes.savers(number, base.map(|base| base.number))?.clone();
         let basis =
             self.basis(base, proposal, self.votes.turnout(proposal, |end| savers.contains(end)), records)?;
+        self.known_as_committed.insert(number);
         for change in self.changes.values_mut() {
             change.is_committed |= change.is_in(&proposal.payload.roster.members);
         }

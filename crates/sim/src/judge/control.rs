@@ -66,9 +66,9 @@ impl Judge {
             );
         }
         self.masters.save_has_begun(master);
-        let watch = self.watch(master);
+        let watch = self.ballots.get_mut(&master).expect("the master runs");
         watch.save_has_begun();
-        watch.votes.save_begins(master, HolderSummary::of(holder))
+        watch.votes.save_begins(master, HolderSummary::of(holder), &self.records)
     }
 
     pub fn save_ends(&mut self, master: Host, is_saved: bool) {

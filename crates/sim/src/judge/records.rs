@@ -56,6 +56,16 @@ impl Records {
         successors(self.get(number), |entry| self.get(entry.base?))
     }
 
+    /// Whether the first outranks a committed record that it does not descend from, with no launch or force between them.
+    pub fn passes_over(&self, one: BallotNumber, other: BallotNumber) -> bool {
+        let are_rivals =
+            |(one, other): (&Entry, &Entry)| other.is_committed && one.record.run == other.record.run;
+        other < one
+            && other.era() == one.era()
+            && self.get(one).zip(self.get(other)).is_some_and(are_rivals)
+            && self.line(one).all(|it| it.record.number != other)
+    }
+
     /// The records in the line of one that the line of the other lacks.
     pub fn only_in(&self, one: BallotNumber, other: BallotNumber) -> impl Iterator<Item = &Entry> {
         let others = BTreeSet::from_iter(self.line(other).map(|it| it.record.number));

@@ -8,7 +8,7 @@ use reshuffle_wire::{
     record::{HolderSummary, JobRecord, Seat},
 };
 
-use super::{Verdict, ensure, quorum::Turnout};
+use super::{Verdict, ensure, quorum::Turnout, records::Records};
 use crate::network::{End, Host};
 
 #[derive(Default)]
@@ -63,10 +63,14 @@ impl Votes {
         self.saving.is_some()
     }
 
-    pub fn save_begins(&mut self, master: Host, summary: HolderSummary) -> Verdict {
+    pub fn save_begins(&mut self, master: Host, summary: HolderSummary, records: &Records) -> Verdict {
         let rank = |summary: &HolderSummary| summary.record.as_ref().map(|label| label.rank());
+        let gives_way =
+            self.durable.record.as_ref().zip(summary.record.as_ref()).is_some_and(|(old, new)| {
+                !old.is_committed && new.is_committed && records.passes_over(old.number, new.number)
+            });
         ensure!(
-            summary.promised >= self.durable.promised && rank(&summary) >= rank(&self.durable),
+            summary.promised >= self.durable.promised && (gives_way || rank(&summary) >= rank(&self.durable)),
             "promise 4: the ledger of {master} goes back from {:?} to {summary:?}",
             self.durable
         );
