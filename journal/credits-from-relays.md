@@ -1,0 +1,1 @@
+# Credits from relays
