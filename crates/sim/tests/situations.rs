@@ -183,6 +183,10 @@ situations! {
         200_197_000_654, "an eviction leaves a fixed disk whose slice repeats a sample";
     a_job_goes_on_from_a_record_that_only_another_master_was_shown:
         14_210_000_766, "a master takes a record that was shown to another";
+    a_proposal_gives_way_to_a_committed_record_that_it_passes_over:
+        13_000_000_220, "a forgotten proposal gives way";
+    an_operator_whose_change_of_members_was_overtaken_asks_again:
+        8_000_000_000, "a change of members is overtaken";
 }
 
 #[test]
