@@ -9,7 +9,7 @@ use reshuffle_wire::{
     record::HolderSummary,
 };
 
-use super::{Verdict, ensure};
+use super::{Verdict, ensure, records::Records};
 use crate::network::Host;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -131,13 +131,14 @@ impl Forgetting {
         self.losses.iter().filter(|(holder, _)| holders.contains(holder)).map(|&(_, loss)| loss).collect()
     }
 
-    pub fn told_master(&mut self, worker: Host, message: &ToMaster) -> Verdict {
+    pub fn told_master(&mut self, worker: Host, message: &ToMaster, records: &Records) -> Verdict {
         match (message, self.folders.get(&worker).copied()) {
             (ToMaster::Hello { role, .. }, last) => {
                 let RoleInfo::Worker(info) = &**role else { return Ok(()) };
                 self.folders.insert(worker, info.folder_secret);
                 let shown = self.shown_by(&info.holder);
                 self.cross_a_fork(worker, info.folder_secret, &info.holder)?;
+                self.give_way(worker, info.folder_secret, &info.holder, records);
                 return last.map_or(Ok(()), |last| self.greets(worker, [last, info.folder_secret], shown));
             }
             (ToMaster::Vote(FromHolder::Promised { ballot, .. }), Some(folder)) => {
@@ -152,6 +153,17 @@ impl Forgetting {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A proposal that gives way to a committed record which it passes over is not forgotten, and excuses nothing.
+    fn give_way(&mut self, worker: Host, folder: u64, holder: &HolderSummary, records: &Records) {
+        let held =
+            holder.record.as_ref().filter(|it| it.is_committed && !self.tampered_with.contains(&worker));
+        if let Some((held, (_, Some(vouched)))) = held.zip(self.vouched.get_mut(&folder))
+            && records.passes_over(*vouched, held.number)
+        {
+            *vouched = held.number;
+        }
     }
 
     /// The two sides of a fork may rank the other way round once they are converted. A worker must go by that order.

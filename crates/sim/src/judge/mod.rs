@@ -166,7 +166,7 @@ impl Judge {
                 self.fence.told_master(from, &message);
                 let Host::Worker(worker) = host else { return Ok(()) };
                 if !self.is_stale(host) {
-                    self.forgetting.told_master(host, &message)?;
+                    self.forgetting.told_master(host, &message, &self.records)?;
                 }
                 self.workers[worker].told_master(now, &message, &mut self.slices)
             }
