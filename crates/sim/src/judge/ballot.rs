@@ -130,7 +130,7 @@ impl BallotWatch {
     /// The latest first, without any proposal that the master must know to pass over a committed record.
     fn known<'a>(&self, records: &'a Records) -> impl Iterator<Item = &'a JobRecord> {
         let gives_way = |it: &JobRecord| {
-            let last_commit = self.known_as_committed.range(..=it.number).next_back();
+            let last_commit = self.known_as_committed.range(..=it.number).rfind(|it| self.known.contains(it));
             last_commit.is_some_and(|&last| {
                 it.ancestors.pass_over(it.number, last) && records.passes_over(it.number, last)
             })
