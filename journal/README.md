@@ -128,6 +128,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Machines and processes](machines-and-processes.md): what launchers' variables count
 - [A launch is an operator's act](a-launch-is-an-act.md): going on with a minority of the machines
 - [A launch needs every ledger](a-launch-needs-every-ledger.md): so that no second master begins it again
+- [Proposals name their ancestors](proposals-name-their-ancestors.md): so that one which was forgotten undoes no commit
 - [One line on every machine](one-line-on-every-machine.md): `reshuffle run`
 - [One recipe under every scheduler](one-recipe-under-every-scheduler.md): Slurm and systemd
 - [Waiting instead of exiting](waiting-instead-of-exiting.md): faults that need an operator

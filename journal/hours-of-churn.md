@@ -44,3 +44,17 @@ Bare torchrun fails in the same way. The next launch resumed rightly each time.
 **An elastic job under `--mix` with a `batch_size` could not go on after a loss.** Three machines' global batch did not divide the epoch, so six groups in a row raised `ValueError`. The loader has since been changed to allow a short last batch, which was not run here.
 
 One more launch ended as torchrun's default demands: with `--max-restarts 0`, a SIGTERM came just before an epoch was released, so the ranks failed in a collective call.
+
+## One unbroken hour
+
+A release build of 96f47dbe ran for 63 minutes on two cores, with four machines, `--etcd --masters 2` and seed 7701. It drew every fault but the two inside a rendezvous, which end bare torchrun too.
+
+| | |
+|---|---|
+| faults | 17 cuts, 8 pauses, 20 machines killed, stopped or without power, 11 replaced, 4 replaced by spares, 3 masters killed, 1 master's machine cut off |
+| relaunches | 6 after the head was lost, and 5 behind a cut that left a machine running |
+| committed | 101,824 samples in 3,516 steps and 159 epochs, each once an epoch apart from padding, with the right bytes |
+| writers | In 14,748 heartbeats of ranks, no two of the 12 launches overlapped. The least gap was 19.8 s |
+| stalls after 73 resumes | median 0.3 s, longest 5.5 s |
+
+No launch ended by itself.

@@ -297,3 +297,12 @@ Eight more runs were void, since etcd obeyed a proxy variable that pointed at a 
 
 Seed 17101 met the quorum as it was designed: with etcd an eviction needs most of the folders. The promise did not say so, and the run allowed no operator there.
 9fcd6d21 narrowed the promise, and lets the run obey `status` in just that case. Both parts then passed.
+
+## Two machines lost, and no epoch in 90 s
+
+A tester's own checker once reported that a launch of five did not outlive the loss of two masters' machines, and kept no record. The checker was at fault.
+
+Its stand-in for torchrun restarts the trainers with the members that are left. But its rounds "jump" and "go back" then restarted them with no members named. If that came within the 3 s that [their word](the-trainers-word.md) takes, nothing asked for the eviction, and the job rightly waited for `--evict-after`, which was 600 s.
+
+With a jump forced at that moment, on the same seed, the breach came in the fourth round: the new master led, and waited for the two lost workers, while all trainers asked with no members. In the first, a left-over request made the checker restart its trainers once more.
+With the members named, 8 such forced rounds and 17 drawn ones passed.

@@ -73,6 +73,8 @@ fn a_member_that_is_back_with_a_forgotten_proposal_undoes_no_release() {
     for masters in [1, 2] {
         let (mut job, _, proposed, _) = history(masters);
         job.restart(&[0]);
+        // Otherwise epoch 1 would simply be released again.
+        job.workers.iter_mut().for_each(|it| it.asking = None);
         job.workers[0].holder = proposed.holder.clone();
         job.run_for(2);
         assert_goes_on_from_epoch_1(&mut job, 0);
