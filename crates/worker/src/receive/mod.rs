@@ -178,6 +178,21 @@ impl Receiver {
         self.stream = StreamPhase::Announced;
     }
 
+    /// Whatever is missing now will not come.
+    pub fn give_up_the_stream(&mut self) {
+        self.stream = StreamPhase::Ending;
+    }
+
+    /// Whether the stream is over, and the relays have been asked to say when all of it has come.
+    pub fn has_probed(&self) -> bool {
+        !matches!(self.stream, StreamPhase::Flowing | StreamPhase::Announced)
+    }
+
+    /// Whether by all that is known, what the relays hold will make the slice whole.
+    pub fn awaits_only_its_backlog(&self, cache: &SampleCache) -> bool {
+        !self.missed_much() && self.fetcher.is_idle() && !cache.plan().has_to_fetch()
+    }
+
     pub fn missed_much(&self) -> bool {
         self.stream == StreamPhase::MissedMuch
     }
