@@ -175,11 +175,30 @@ fn the_faults_beyond_the_stated_limits_do_fork_a_job() {
 
 /// A guest keeps no promise, so a proposal that was forgotten can come back and outrank its record.
 #[test]
-#[ignore = "a known issue"]
 fn a_guests_record_outlasts_a_forgotten_proposal() {
     let put_back = with_a_guest(&[(OldDisk, 2), (OldLedger, 1)]);
-    let outcome = search(&Case { workers: 2, least_voters: 2, has_old_inits: false, ..put_back });
-    assert!(outcome.fork.is_none(), "{outcome:?}");
+    let case = Case { workers: 2, least_voters: 2, has_old_inits: false, ..put_back };
+    let [with_the_rule, without] = [None, Some(Weakness::ProposalsNameNoAncestors)]
+        .map(|weakness| search(&Case { weakness, ..case.clone() }));
+    println!("{with_the_rule:?} with the rule, and without it {without:?}");
+    assert!(with_the_rule.fork.is_none() && without.fork.is_some());
+}
+
+#[test]
+#[ignore = "takes minutes; `make model` runs it"]
+fn a_guests_record_outlasts_disks_that_are_put_back_in_a_deeper_search() {
+    let put_back = Case { has_old_inits: false, ..with_a_guest(&[(OldDisk, ANY), (OldLedger, ANY)]) };
+    let cases = [
+        Case { workers: 2, least_voters: 2, most_faults: 4, ..put_back.clone() },
+        Case { workers: 2, most_faults: 3, ..put_back.clone() },
+        Case { workers: 2, least_voters: 2, interleaves: true, most_faults: 3, ..put_back.clone() },
+        Case { workers: 3, least_voters: 2, most_faults: 3, ..put_back },
+    ];
+    cases.par_iter().with_max_len(1).for_each(|case| {
+        let outcome = search(case);
+        println!("{outcome:?} in {case:?}");
+        assert!(outcome.fork.is_none(), "{outcome:?} in {case:?}");
+    });
 }
 
 #[test]
