@@ -150,6 +150,28 @@ fn the_promises_hold_while_some_relays_are_slow() {
 }
 
 #[test]
+fn the_promises_hold_while_the_link_runs_on_past_slow_workers() {
+    let [ring, grid, changes] =
+        [(0, 80), (FIRST_READERS_SEED, 15), (FIRST_CHANGES_SEED, 10)].map(|(kind, seeds)| {
+            let first = kind + reshuffle_sim::FIRST_STRAGGLERS_SEED;
+            sweep(first..first + seeds)
+        });
+    for swept in [&ring, &grid, &changes] {
+        assert_eq!(swept.failures, Default::default());
+        assert!(swept.total.marks.contains("the next stream goes out while a worker is behind"));
+    }
+    for mark in [
+        "a release finds a worker at the next plan",
+        "a release finds a worker on its way to the next plan",
+        "a worker turns back to the goal",
+        "a worker that is behind gives the next stream up",
+        "a worker that is ahead is named another next stream",
+    ] {
+        assert!(ring.total.marks.contains(mark), "{mark}");
+    }
+}
+
+#[test]
 fn the_promises_hold_across_an_upgrade() {
     assert!(faults_of_passing(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + 50).contains(&Fault::Upgrade));
 }

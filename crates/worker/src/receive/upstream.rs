@@ -13,6 +13,7 @@
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
+use reshuffle_marks::mark;
 use reshuffle_node::{
     LinkId, Outbox, Time,
     backlog::{self, Backlog},
@@ -70,6 +71,11 @@ pub struct Upstream {
     plaintext: Vec<u8>,
     kind: TransportKind,
     say_busy_at: Time,
+    /// See [`Self::hold_the_next_stream`].
+    holds_the_next_stream: bool,
+    ask_for_patience_at: Time,
+    /// What had been read from held links already.
+    put_off: Vec<(LinkId, Buffer)>,
     /// Until then a relay that is off the list may only have yet to find a new master.
     list_is_whole_at: Time,
 }
@@ -124,6 +130,9 @@ impl Upstream {
             plaintext: Vec::new(),
             kind: TransportKind::Relays,
             say_busy_at: Time::ZERO,
+            holds_the_next_stream: false,
+            ask_for_patience_at: Time::ZERO,
+            put_off: Vec::new(),
             list_is_whole_at: Time::ZERO,
         }
     }
@@ -220,6 +229,10 @@ impl Upstream {
 
     /// Asks every relay to say when so much of the stream has arrived here.
     pub fn probe(&mut self, extent: Probe, out: &mut Outbox) {
+        // The answers to the last probe mark where the next stream begins.
+        if self.holds_the_next_stream {
+            return;
+        }
         self.last_request += 1;
         let (number, awaits_stream) = (self.last_request, extent == Probe::Queued);
         for link in self.links.confirmed() {
@@ -292,6 +305,45 @@ impl Upstream {
             self.links.heard(now, link).into_iter().for_each(|it| it.backlog.sent_at = now);
             out.send(link, &ToRelay::DiskIsBusy);
         }
+    }
+
+    /// Call it at every poll. While the next stream `is_held`, each link is read only until the answer to the probe for the
+    /// last one's end.
+    pub fn hold_the_next_stream(
+        &mut self,
+        now: Time,
+        is_held: bool,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        self.holds_the_next_stream = is_held;
+        if is_held {
+            let held = Vec::from_iter(self.links.confirmed().map(|link| link.id));
+            for link in Vec::from_iter(held.into_iter().filter(|&link| self.holds(link))) {
+                self.links.heard(now, link);
+            }
+        } else {
+            for (link, body) in mem::take(&mut self.put_off) {
+                self.receive_owned(now, link, body, cache, out);
+            }
+        }
+    }
+
+    /// Call it at every poll while the relays should pause the next stream rather than drop it.
+    pub fn ask_for_patience(&mut self, now: Time, out: &mut Outbox) {
+        if now >= self.ask_for_patience_at {
+            self.ask_for_patience_at = now + SAY_BUSY_EVERY;
+            self.links.confirmed().for_each(|link| _ = out.send(link.id, &ToRelay::AwaitsItsTurn));
+        }
+    }
+
+    /// Whether all that the link brings from here on is for the next stream, and must wait.
+    pub fn holds(&self, link: LinkId) -> bool {
+        let has_brought_all = |it: &Connection| {
+            it.probes[Probe::Queued as usize].is_none_or(|probe| probe.has_ended(&it.assembler, None))
+        };
+        self.holds_the_next_stream
+            && self.links.any_confirmed(|it| it.id == link && has_brought_all(&it.state))
     }
 
     /// Keeps the links up and asks for lost frames. Returns the fetches that have ended.
@@ -398,6 +450,10 @@ impl Transport for Upstream {
     ) {
         if self.is_multicast(link) {
             return self.receive_multicast(now, body.share(), cache, out);
+        }
+        if self.holds(link) {
+            mark!("a block of the next stream has been read too soon");
+            return self.put_off.push((link, body));
         }
         let Some(connection) = self.links.heard(now, link) else { return };
         let is_timed = self.kind == TransportKind::Relays && body.len() as u64 >= ACK_AT_ONCE_BYTES;

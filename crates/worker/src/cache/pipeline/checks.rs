@@ -214,8 +214,11 @@ impl Checks {
     fn leave_no_doubt(&self) -> bool {
         self.side_information.is_empty()
             && !self.running.values().any(|check| matches!(check, Running::SideInformation))
-            && self.urgent.is_empty()
-            && self.urgent_running.is_empty()
+            && !self.has_urgent()
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        !self.urgent.is_empty() || !self.urgent_running.is_empty()
     }
 
     /// Whether checks wait for the disk to come back.
