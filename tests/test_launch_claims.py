@@ -1,6 +1,7 @@
 """With etcd, a command runs only while the job's one claim names its `run`."""
 
 import contextlib
+import json
 import shutil
 import signal
 import subprocess
@@ -78,6 +79,40 @@ def test_of_two_launches_that_start_together_one_waits_for_the_other(site, etcd,
     assert set((tmp_path / "saves").read_text().split()) == {first}
     stop(*launches.pop(first))
     await_saves(tmp_path, *launches, 1)
+
+
+class ReadOnlyLine(Line):
+    """Only transactions are cut."""
+
+    has_cut = False
+
+    def _count(self, chunk):
+        if self.is_cut and b"/kv/txn" in chunk:
+            self.has_cut = True
+            raise ConnectionResetError
+
+
+def test_a_launch_that_loses_the_claim_waits_for_a_winner_with_the_same_id(site, etcd, tmp_path, request):
+    """Both take the id after that of a launch whose head's clock was ahead. One millisecond does that too."""
+    last = {"launch": int(1000 * (time.time() + 600)), "head": 1, "machines": 2, "is_clean": True}
+    etcd.ctl("put", "/reshuffle/j/launch", json.dumps(last | {"handovers": {}, "outsiders": []}))
+    line = ReadOnlyLine(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))
+    request.addfinalizer(line.close)
+    line.is_cut = True
+    head, other = site.launch("ab", "--job", "j", "--etcd", line.address, command=saver("loser"))
+    other.await_line("this machine is")
+    wait_until(lambda: line.has_cut, "its head tries to claim the job")
+    site.new_port()
+    winner = start(site, "c", 0, etcd.url, saver("winner"), machines=1)
+    await_saves(tmp_path, "winner", 1)
+    line.is_cut = False
+    head.await_line("has begun meanwhile")
+    outcomes = "an earlier launch of this job to end", "to stand still"
+    wait_until(lambda: any(it in head.log.read_text() for it in outcomes), "it waits, or takes the job over")
+    assert [it in head.log.read_text() for it in outcomes] == [True, False]
+    await_saves(tmp_path, "winner", 20)
+    stop(winner)
+    await_saves(tmp_path, "loser", 1)
 
 
 def test_a_launch_that_follows_one_that_was_stopped_in_its_wait_waits_too(site, etcd, line, tmp_path):

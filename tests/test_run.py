@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,7 @@ from cluster import (
     free_port,
     is_running,
     output_of,
+    run_reshuffle,
     wait_until,
     write_corpus,
 )
@@ -948,7 +950,8 @@ def test_machines_that_share_a_folder_which_locks_do_not_guard_are_told(site, tm
 def test_the_report_is_of_whichever_master_led(site, corpus, tmp_path):
     machines = site.launch("abc", "--masters", 2, "--report", "report.html")
     first = wait_until(lambda: machines[0].nodes().get("master"), "the first master runs")
-    wait_until(lambda: machines[0].status().get("leads"), "the launch, which needs both, has taken effect")
+    ask = partial(run_reshuffle, "status", machines[0].dir, "--json")  # It fails until the master is up.
+    wait_until(lambda: json.loads(ask().stdout or "{}").get("leads"), "the launch has taken effect on both")
     first.send_signal(signal.SIGSTOP)
     train(machines, 0, corpus)
     first.send_signal(signal.SIGCONT)

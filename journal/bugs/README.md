@@ -433,6 +433,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Two arrivals gave a job an id that no launch could follow](launches/two-arrivals-poisoned-launch-ids.md)
 - [`run` outlived the thread that looks at the masters](launches/run-outlived-its-lookout.md)
 - [Two launches that began together both saved](launches/two-launches-began-together.md)
+- [A launch took its rival for itself](launches/a-launch-took-its-rival-for-itself.md)
 - [A relaunch skipped its wait for a lost machine](launches/a-relaunch-skipped-its-wait.md)
 - [A machine that woke after the end overwrote the last checkpoint](launches/a-machine-woke-after-the-end.md)
 - [New machines with a slower clock could not resume](launches/a-slower-clock-could-not-resume.md)

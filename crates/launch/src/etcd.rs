@@ -1,6 +1,6 @@
 //! What a launch needs of etcd before it starts: the job's last members, and that no other launch or job is in its way.
 
-use std::time::Instant;
+use std::{env, time::Instant};
 
 use anyhow::{Result, bail};
 use reshuffle_corpus::Manifest;
@@ -18,6 +18,10 @@ use super::{
     rendezvous::protocol::{Job, LastLaunch, Predecessor, Preparation, Recorded, Start},
 };
 
+/// By this variable a `run` that starts over says which launch of its own has lost the claim. The winner may have the same
+/// id, so that id in the machines' folders does not show that they answer for it.
+pub const LOST_LAUNCH: &str = "_RESHUFFLE_LOST_LAUNCH";
+
 impl Launch {
     /// What etcd has recorded of the job, or else what to wait for.
     pub(super) fn look_in_etcd(
@@ -33,7 +37,9 @@ impl Launch {
         let (is_held, is_held_by_name) =
             (held.peek().is_some(), held.any(|it| self.args.request().names(it.evidence())));
         let mut would_lose_changes = false;
-        let is_strange = |id| !self.args.replace && !known_launches.contains(&id);
+        let lost = env::var(LOST_LAUNCH).ok().and_then(|it| it.parse().ok()).map(LaunchId);
+        let is_known = |id| known_launches.contains(&id) && Some(id) != lost;
+        let is_strange = |id| !self.args.replace && !is_known(id);
         // While etcd is away every job loses its leader, so what was seen before an outage does not count.
         let seen = std::mem::take(stranger);
         let look = || {
@@ -76,7 +82,7 @@ impl Launch {
         // The folders of a later launch may have a later record.
         let record = found.as_ref().ok().and_then(|(record, _)| record.as_ref());
         record
-            .filter(|it| !known_launches.contains(&it.roster.launch.id))
+            .filter(|it| !is_known(it.roster.launch.id))
             .map_or(Ok(()), |it| self.check_may_take_over(it, manifest))?;
         Ok(found)
     }

@@ -59,7 +59,7 @@ use std::{
     env,
     os::unix::process::CommandExt,
     process::Command,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -68,7 +68,7 @@ use reshuffle_corpus::Location;
 use reshuffle_plan::{Epoch, Membership, grid::GridSpec};
 use reshuffle_program::{flags::Transport, host, logging};
 use reshuffle_shell::security::Security;
-use reshuffle_wire::access::Role;
+use reshuffle_wire::{access::Role, control::LaunchId};
 
 use self::{
     fence::{CLAIM_IS_LOST, Claimant},
@@ -96,6 +96,8 @@ pub struct Launch {
     security: Security,
     /// No node runs yet, so a signal to stop may simply end the process.
     is_gathering: Arc<AtomicBool>,
+    /// Once the head has said it.
+    id: OnceLock<LaunchId>,
 }
 
 impl Launch {
@@ -114,7 +116,7 @@ impl Launch {
         let members = args.members(place.machines)?;
         let folder = MachineFolder::claim(&args, &place)?;
         let security = args.security.load(&[Role::Worker])?;
-        Ok(Self { args, place, members, folder, security, is_gathering })
+        Ok(Self { args, place, members, folder, security, is_gathering, id: OnceLock::new() })
     }
 
     /// Returns the command's exit code.
@@ -216,7 +218,12 @@ impl Launch {
         if let Some(cause) = cause {
             Signals::hand_over();
             let stop = signals.iter_mut().flat_map(Signals::pending).find(|signal| signal.is_to_stop());
-            return stop.map_or_else(|| start_over(cause), |signal| Ok(signal.exit_code()));
+            let lost = self
+                .id
+                .get()
+                .copied()
+                .filter(|_| outcome.is_err_and(|it| it.to_string().ends_with(CLAIM_IS_LOST)));
+            return stop.map_or_else(|| start_over(cause, lost), |signal| Ok(signal.exit_code()));
         }
         outcome
     }
@@ -296,7 +303,9 @@ impl Launch {
 }
 
 /// Becomes a new `run` with the same line, which frees the folder, the ports and the signals.
-fn start_over(cause: &str) -> Result<u8> {
+fn start_over(cause: &str, lost: Option<LaunchId>) -> Result<u8> {
     logging::warning(cause);
-    Err(Command::new(host::program()?).args(env::args_os().skip(1)).exec()).context("cannot launch again")
+    let lost = lost.map(|id| (etcd::LOST_LAUNCH, id.0.to_string()));
+    Err(Command::new(host::program()?).args(env::args_os().skip(1)).envs(lost).exec())
+        .context("cannot launch again")
 }

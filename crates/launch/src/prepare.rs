@@ -124,6 +124,7 @@ impl Launch {
         let mut found = Findings::default();
         let Some(mut start) = self.await_the_others(meeting, &mut found)? else { return Ok(None) };
         found.placeholder = None;
+        self.id.get_or_init(|| start.launch);
         // A machine that comes late has not read the corpus, and can do without the nodes that need that.
         let is_late = start.is_late();
         let offered =

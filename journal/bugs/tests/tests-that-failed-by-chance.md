@@ -9,12 +9,15 @@
 | `test_other_machines_take_no_addition_until_they_know_how_far_the_job_has_come` | [A release came before its note](../changes/a-release-came-before-its-note.md) |
 | `test_a_change_is_confirmed_only_once_it_is_kept` | [A repeated change was refused for an earlier failure](../changes/a-repeated-change-was-refused-for-an-earlier-failure.md) |
 | any test that stops a job with etcd | [A master could crash etcd](../masters/a-master-could-crash-etcd.md) |
+| `test_of_two_launches_that_start_together_one_waits_for_the_other` | [A launch took its rival for itself](../launches/a-launch-took-its-rival-for-itself.md) |
 
 ## The test was at fault
 
 **`test_a_former_head_that_lacks_an_additions_manifest_leaves_the_corpus_to_another`** saw a machine's sender and worker, and not its master. Our first guess was that the master had yet to start, but `run` starts it before those. The rig told nodes by `/proc/PID/cmdline`, which is empty in the second half of an `exec`, when the parent has already gone on. Under load it was empty just after 6 of 300 starts. The rig now waits that out, for every test that lists a machine's nodes.
 
 **`a_late_request_is_overtaken_once_it_is_known_what_is_usual`** hung in one of 19 runs. It needs two repeats, and its first 100 requests paid for three. Under load, the last 36 of those could be late themselves, and spend them. It now makes the 64 that tell what is usual, of which none can be late. Its store could also give one hang to two requests, and so hang three, which a lock prevents.
+
+**`test_the_report_is_of_whichever_master_led`** failed in 10 of 12 runs with 36 workers. It waited for a master's process, and then asked for a status that fails until the master has posted its address. It now waits for the answer.
 
 **All tests of a pytest worker shared one cache.** A test that passes gives its `tmp_path` up, so the next may get the same path, and found its manifests. Each now has its own.
 
