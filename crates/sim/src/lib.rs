@@ -52,6 +52,7 @@ mod scenario;
 mod shards;
 mod slow_relays;
 mod split;
+mod stragglers;
 mod takedowns;
 mod trace;
 mod upgrade;
@@ -76,5 +77,6 @@ pub use self::{
         FIRST_UPGRADE_SEED, FIRST_VALIDATION_SEED,
     },
     shards::FIRST_FILE_ORDER_SEED,
+    stragglers::{FIRST_FULL_QUEUES_SEED, FIRST_STRAGGLERS_SEED},
     takedowns::FIRST_TAKEDOWNS_SEED,
 };

@@ -124,6 +124,10 @@ pub struct Scenario {
     pub slow_sender: Option<usize>,
     /// The first so many relays.
     pub slow_relays: usize,
+    /// Workers take turns at having a slow port.
+    pub has_stragglers: bool,
+    /// The one straggler is the first worker, whose syncs are slow, and not its port.
+    pub has_one_slow_disk: bool,
     pub masters: usize,
     /// As with etcd. Otherwise each master has a record of its own.
     pub shares_a_ledger: bool,
@@ -196,6 +200,8 @@ impl Scenario {
                 return Self::draw_job(seed - FIRST_FILE_ORDER_SEED + FIRST_PEERS_SEED);
             }
             crate::FIRST_HALVES_SEED.. => return Self::with_halves(random),
+            crate::FIRST_FULL_QUEUES_SEED.. => return Self::full_queues(random),
+            crate::FIRST_STRAGGLERS_SEED.. => return Self::stragglers(random),
             FIRST_SLOW_RELAY_SEED.. => return Self::slow_relays(random),
             FIRST_LARGE_BURSTS_SEED.. => return Self::large_bursts(random),
             FIRST_SLOW_SENDER_SEED.. => return Self::slow_sender(random),
@@ -310,6 +316,8 @@ impl Scenario {
             has_one_loss: false,
             slow_sender: None,
             slow_relays: 0,
+            has_stragglers: false,
+            has_one_slow_disk: false,
             masters: 1,
             shares_a_ledger: true,
             job: None,

@@ -47,6 +47,10 @@ impl DiskPlan {
         self.accounts.sorted_samples(|entry| entry.pinned)
     }
 
+    pub fn held_pinned_samples(&self) -> u32 {
+        self.totals().held_pinned_samples
+    }
+
     /// Whether trainers want a sample that is not held. It takes a pass over all samples.
     pub fn lacks_pinned(&self) -> bool {
         self.totals().to_fetch > 0 && self.accounts.values().any(|entry| entry.pinned && !entry.held)
@@ -115,7 +119,7 @@ impl DiskPlan {
     /// Unpins the oldest discards until the stream has room to go as far as the trainers' `pace` calls for.
     pub fn unpin_discards_if_late(&mut self, pace: Pace) {
         let (due, least) =
-            (pace.segments_due(self.unread_samples(), self.totals().slice_samples), self.least_kept());
+            (pace.segments_wanted(self.unread_samples(), self.totals().slice_samples), self.least_kept());
         while self.pins.kept_discards.len() > least && self.segment_limit_without_leeway() < due {
             self.keep_at_most(self.pins.kept_discards.len().saturating_sub(least.max(1)).max(least));
         }
