@@ -92,27 +92,49 @@ class ReadOnlyLine(Line):
             raise ConnectionResetError
 
 
-def test_a_launch_that_loses_the_claim_waits_for_a_winner_with_the_same_id(site, etcd, tmp_path, request):
-    """Both take the id after that of a launch whose head's clock was ahead. One millisecond does that too."""
+@pytest.fixture
+def rivals(site, etcd, tmp_path, corpus):
+    """The machines of a launch that has just lost the claim, and the winner, which has the same id.
+
+    Both take the id after that of a launch whose head's clock was ahead. One millisecond does that too.
+    """
     last = {"launch": int(1000 * (time.time() + 600)), "head": 1, "machines": 2, "is_clean": True}
     etcd.ctl("put", "/reshuffle/j/launch", json.dumps(last | {"handovers": {}, "outsiders": []}))
-    line = ReadOnlyLine(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))
-    request.addfinalizer(line.close)
-    line.is_cut = True
-    head, other = site.launch("ab", "--job", "j", "--etcd", line.address, command=saver("loser"))
-    other.await_line("this machine is")
-    wait_until(lambda: line.has_cut, "its head tries to claim the job")
-    site.new_port()
-    winner = start(site, "c", 0, etcd.url, saver("winner"), machines=1)
-    await_saves(tmp_path, "winner", 1)
-    line.is_cut = False
-    head.await_line("has begun meanwhile")
+    with contextlib.closing(ReadOnlyLine(("127.0.0.1", 0), ("127.0.0.1", urlsplit(etcd.url).port))) as line:
+        line.is_cut = True
+        head, other = losers = site.launch("ab", "--job", "j", "--etcd", line.address, command=saver("loser"))
+        other.await_line("this machine is")
+        wait_until(lambda: line.has_cut, "its head tries to claim the job")
+        site.new_port()
+        winner = start(site, "c", 0, etcd.url, saver("winner"), machines=1)
+        await_saves(tmp_path, "winner", 1)
+        line.is_cut = False
+        head.await_line("has begun meanwhile")
+        yield losers, winner
+
+
+def takes_the_job_over(head):
     outcomes = "an earlier launch of this job to end", "to stand still"
     wait_until(lambda: any(it in head.log.read_text() for it in outcomes), "it waits, or takes the job over")
-    assert [it in head.log.read_text() for it in outcomes] == [True, False]
+    return outcomes[1] in head.log.read_text()
+
+
+def test_a_launch_that_loses_the_claim_waits_for_a_winner_with_the_same_id(rivals, tmp_path):
+    losers, winner = rivals
+    assert not takes_the_job_over(losers[0])
     await_saves(tmp_path, "winner", 20)
     stop(winner)
     await_saves(tmp_path, "loser", 1)
+
+
+@pytest.mark.slow
+def test_that_launch_waits_for_the_winner_once_its_line_is_typed_again(rivals, site, etcd):
+    assert not takes_the_job_over(rivals[0][0])
+    stop(*rivals[0])
+    site.new_port()
+    has_taken_over = takes_the_job_over(site.launch("ab", "--job", "j", "--etcd", etcd.url)[0])
+    with bug_shows():
+        assert not has_taken_over
 
 
 def test_a_launch_that_follows_one_that_was_stopped_in_its_wait_waits_too(site, etcd, line, tmp_path):

@@ -10,6 +10,6 @@
 
 To add a random part to ids was not built, since it would only make this rarer, and ids must follow the clock.
 
-**Left.** If the loser is stopped while it waits, and its line is typed again, that launch replaces the winner as `--replace` would.
+**Left.** If the loser is stopped while it waits, and its line is typed again, that launch replaces the winner as `--replace` would. To close that, folders would have to note a launch's head beside its id. `test_that_launch_waits_for_the_winner_once_its_line_is_typed_again` is expected to fail.
 
 **Test.** `test_a_launch_that_loses_the_claim_waits_for_a_winner_with_the_same_id` in `tests/test_launch_claims.py`.
