@@ -100,6 +100,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Tiles](tiles.md)
 - [Runs of short samples](runs-of-short-samples.md)
 - [Three figures that were worse than 0.4.0's](three-steps-back.md): freed memory, a restart, and shrinks at a hand-over
+- [A cold jump between peers](a-cold-jump.md): the jump is faster than in 0.4.0, and a shrink delays the hand-over
 - [Lanes and read-ahead for coded workers](coded-workers-on-cold-disks.md): both built, and neither kept
 
 ## Trainers' idle time
@@ -129,6 +130,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Machines and processes](machines-and-processes.md): what launchers' variables count
 - [A launch is an operator's act](a-launch-is-an-act.md): going on with a minority of the machines
 - [A launch needs every ledger](a-launch-needs-every-ledger.md): so that no second master begins it again
+- [Proposals name their ancestors](proposals-name-their-ancestors.md): so that one which was forgotten undoes no commit
 - [One line on every machine](one-line-on-every-machine.md): `reshuffle run`
 - [One recipe under every scheduler](one-recipe-under-every-scheduler.md): Slurm and systemd
 - [Waiting instead of exiting](waiting-instead-of-exiting.md): faults that need an operator

@@ -50,6 +50,13 @@ fn a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender() {
 }
 
 #[test]
+fn workers_that_restart_ahead_of_a_release_keep_what_the_next_stream_has_brought() {
+    let [calm, restarted] =
+        [false, true].map(|it| reshuffle_sim::stragglers::bytes_around_a_run_on(it).unwrap());
+    assert!(restarted <= calm + calm / 10, "{restarted} bytes with the restarts, and {calm} without");
+}
+
+#[test]
 fn a_fork_that_was_forced_is_still_known_as_such_after_an_upgrade() {
     for is_forced in [true, false] {
         let marks = upgrade_after_one_side_is_lost(is_forced).unwrap();
@@ -183,9 +190,13 @@ situations! {
         200_197_000_654, "an eviction leaves a fixed disk whose slice repeats a sample";
     a_job_goes_on_from_a_record_that_only_another_master_was_shown:
         14_210_000_766, "a master takes a record that was shown to another";
+    a_proposal_gives_way_to_a_committed_record_that_it_passes_over:
+        13_000_000_220, "a forgotten proposal gives way";
+    an_operator_whose_change_of_members_was_overtaken_asks_again:
+        8_000_000_000, "a change of members is overtaken";
 }
 
 #[test]
-fn a_standby_does_not_repeat_a_launch_that_a_silent_master_had_begun() {
+fn a_launch_waits_for_a_silent_master() {
     check(500_000_323, &["a launch waits for a silent master"]);
 }
