@@ -95,7 +95,7 @@ situations! {
     a_sample_is_written_by_the_lane_that_receives_it:
         2_970_000_850, "a sample that has landed is put";
     the_samples_of_an_overruled_addition_leave_room_for_the_rest_of_an_epoch:
-        400_390_060_493, "a worker drops the samples of an overruled addition";
+        400_390_061_641, "a worker drops the samples of an overruled addition";
     samples_that_are_dropped_before_any_release_leave_the_disks_at_once:
         400_390_060_133, "a worker erases a sample that was dropped before any release";
     a_read_waits_for_no_more_than_two_rounds:
@@ -107,21 +107,21 @@ situations! {
     the_validation_part_is_not_held_up_by_the_fetches_of_an_early_start:
         2_250_001_443, "trainers wait for their validation part before an early release";
     a_recovery_that_is_cut_short_can_be_repeated:
-        11_220_001_745, "a store opens with the record of a move that was torn";
+        11_220_003_252, "a store opens with the record of a move that was torn";
     a_launch_on_fewer_machines_can_validate_first_on_a_small_disk:
         1_750_009_226, "an earlier launch's slice makes way for the validation part";
     an_earlier_launch_does_not_evict_a_worker_that_it_turns_away:
         1_750_009_404, "a master turns away a worker of a later launch";
     a_lease_that_is_refused_after_a_wipe_holds_nothing_over:
-        413_220_002_676, "the lease of a slice that was held over is refused";
+        413_220_006_694, "the lease of a slice that was held over is refused";
     repairs_for_workers_that_have_left_do_not_hold_up_the_members:
         1_750_009_405, "a sender drops the repairs of a worker that has left";
     a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck:
         1_583_016_438, "resent datagrams take an epoch past its usual deadline";
     a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed:
-        28_519, "a failed opening of a store tears a copy";
+        30_642, "a failed opening of a store tears a copy";
     a_lease_that_was_given_up_for_other_members_stays_revoked_when_the_members_change_back:
-        11_220_001_790, "all ranks ask for their epoch again after the members have changed";
+        11_220_002_430, "all ranks ask for their epoch again after the members have changed";
     a_wiped_worker_may_hear_what_its_trainers_hold_before_it_hears_of_its_launch:
         1_750_009_714, "a worker hears what its trainers hold before it hears of its launch";
     a_read_in_an_early_start_does_not_wait_long_behind_other_fetches:
@@ -145,7 +145,7 @@ situations! {
     a_read_waits_for_a_later_leg_of_its_round:
         300_140_082_054, "the job has no faults", "a read is of a later leg of the round that is arriving";
     a_master_that_completes_anothers_release_goes_on_with_coded_rounds:
-        300_020_001_451, "only the master crashes", "a master goes on with steps after another's release";
+        300_020_001_783, "only the master crashes", "a master goes on with steps after another's release";
     a_read_of_the_next_round_is_not_fetched_while_a_heavy_leg_goes_by:
         300_020_001_188, "only the master crashes", "a read of the next round waits while a heavy leg goes by";
     senders_get_one_head_start_on_a_slow_owner_whose_answers_break:
@@ -155,7 +155,7 @@ situations! {
     a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back:
         13_430_002_473, "an operator empties a worker's folder that is of another run";
     a_worker_whose_retries_have_no_room_tells_the_master:
-        2_970_006_663, "only samples that wait for a retry lack room";
+        2_970_010_373, "only samples that wait for a retry lack room";
     a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled:
         13_430_002_671, "a first release is overruled";
     a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one:
@@ -181,7 +181,7 @@ situations! {
         "the job has no faults",
         "a worker that reads have made unready does not hold the next round back";
     a_launch_takes_effect_only_with_the_promise_of_every_ledger:
-        14_191_013_994, "a launch waits for a ledger's promise";
+        14_191_016_504, "a launch waits for a ledger's promise";
     the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade:
         13_441_005_515, "a job whose history has forked is upgraded";
     reads_in_file_order_wait_no_longer_than_the_pass:
@@ -191,7 +191,7 @@ situations! {
     a_job_goes_on_from_a_record_that_only_another_master_was_shown:
         14_210_000_766, "a master takes a record that was shown to another";
     a_proposal_gives_way_to_a_committed_record_that_it_passes_over:
-        13_000_000_220, "a forgotten proposal gives way";
+        13_000_000_497, "a forgotten proposal gives way";
     an_operator_whose_change_of_members_was_overtaken_asks_again:
         8_000_000_000, "a change of members is overtaken";
 }
