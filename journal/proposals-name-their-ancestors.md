@@ -39,11 +39,16 @@ The list stops at a launch or a forced ballot, which may pass over any record by
 | 2 workers, 3 ballots, 3 restores, every order of messages | 1,032,853 | no |
 | 3 workers, 3 ballots, 3 restores | 18,347,596 | no |
 
+The model's quick cases pass, and so did the first 24 of its 175 deep ones. The rest were not run.
+
 Three judges of the simulation took "later" to mean a higher number, and had to learn the rule. They go by their own record of what descends from what.
 
 - A ledger may go from a proposal to a committed record that this passes over, and to no other earlier one.
 - So may a worker, and that is booked as no loss, so it excuses no fork.
 - The judge of ballots does not take such a proposal for the base. Its first form also counted a committed record that the master had refused for its seal, and failed seed 13500001567.
+
+Of 9,200 seeds of forks, ledgers, launches, backups, upgrades and forgeries, that seed failed, and 10000001652 for the worker's judge. With the judges as they are now, 7,700 passed.
+Other changes had given 13500001567 another course by then, so its cause is known only from its trace.
 
 ## What is left
 
