@@ -4,10 +4,8 @@
 
 import json
 import shutil
-import time
 from collections.abc import Callable
 from contextlib import closing
-from itertools import count
 from pathlib import Path
 
 import pytest
@@ -20,8 +18,6 @@ from test_confirmed_changes import GONE, GONE_TOO, NEWS, drop, keys_in, pinned, 
 from test_views import make_view, some_of  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("folder", "corpus")
-
-A_LOOK_WAITS_S = 3
 
 MakeView = Callable[..., list[object]]
 
@@ -149,15 +145,12 @@ def test_a_trial_under_another_scheme_misses_no_drop_of_its_namesake(
 def test_a_running_trial_serves_no_sample_that_its_namesake_drops(
     tmp_path: Path, pinned: list[object], transport: str
 ) -> None:
-    line, began = [*pinned, "--job", "j"], time.monotonic()
+    line = [*pinned, "--job", "j"]
     with up_in(tmp_path, "trial", *line, "--transport", transport) as trial:
         everything = keys_in(trial, 0)
         with up_in(tmp_path, "real", *line, "--transport", "peers") as job:
             assert drop(tmp_path, job.run, GONE).returncode == 0
-        # The drop may come later only on a machine so busy that a look has given the files up.
-        assert GONE not in keys_in(trial, 1) or time.monotonic() - began >= A_LOOK_WAITS_S
-        epochs = count(2)
-        wait_until(lambda: keys_in(trial, next(epochs)) == everything - {GONE}, "the trial lacks it too")
+        assert keys_in(trial, 1) == everything - {GONE}
 
 
 def test_an_unnamed_jobs_line_is_refused_once_its_corpus_is_indexed_anew(

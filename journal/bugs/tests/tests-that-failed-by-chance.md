@@ -33,3 +33,7 @@
 | the worker cuts a data file that has several extents, or cuts it while a master or sender is paused | 16, and it cut nothing |
 
 The test now fills the disk again after each epoch, so a block that comes free late serves only one of three.
+
+**`test_a_download_that_outlasts_the_launch_timeout_is_no_standstill`** failed once with 20 workers, and then passed 24 runs at once. The launch saw no bytes from the store for its 10 s, though the store serves a range every 1.6 s. The nodes' logs were lost with their mounts.
+
+**`test_samples_that_fill_holes_do_not_wait_for_their_round`** failed once with about 50 workers, when its set-up too was many times slower than usual. It counts pauses of over 1.4 s, so slow syncs may have been enough. In 56 other runs no pause was as long.
