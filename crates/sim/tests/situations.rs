@@ -92,6 +92,8 @@ macro_rules! situations {
 }
 
 situations! {
+    a_worker_cuts_its_file_back_before_it_turns_ahead:
+        5_052, "a worker that lets no stream in waits before it turns ahead";
     a_sample_is_written_by_the_lane_that_receives_it:
         2_970_000_850, "a sample that has landed is put";
     the_samples_of_an_overruled_addition_leave_room_for_the_rest_of_an_epoch:

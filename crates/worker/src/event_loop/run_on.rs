@@ -70,9 +70,16 @@ impl Worker {
             return false;
         }
         let progress = self.last_report.progress.filter(|it| Some(it.goal) == self.goal_id());
-        let Some(GoalProgress { slice_samples: samples, ready: Some(moved_bytes), .. }) = progress else {
+        let Some(GoalProgress { slice_samples: samples, ready: Some(moved_bytes), segment_limit, .. }) =
+            progress
+        else {
             return false;
         };
+        // A disk that lets no stream in, as while its file is cut back to the budget, must not invite the next.
+        if segment_limit == 0 {
+            mark!("a worker that lets no stream in waits before it turns ahead");
+            return false;
+        }
         // Only a report that asks vouches for fresh hashes.
         let has_turned = self.last_report.asking.is_some()
             && self.trainers_ask_for_the_goal()
