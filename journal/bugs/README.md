@@ -465,6 +465,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A worker on a larger folder stayed over its `--disk`](workers/a-larger-folder.md)
 - [One epoch was handed out under two memberships](workers/one-epoch-two-memberships.md)
 - [Rot before a release](workers/rot-before-a-release.md)
+- [A worker turned ahead while its file was over the budget](workers/a-worker-turned-ahead-over-its-budget.md)
 - [Room that was not reserved](workers/room-that-was-not-reserved.md)
 - [One bad sector](workers/one-bad-sector.md)
 - [A failing disk over its budget](workers/a-failing-disk-over-its-budget.md)

@@ -295,10 +295,15 @@ impl World {
         if self.random.one_in(2) {
             self.cut_power(Host::Worker(worker), lasts)?;
         }
+        self.swap_disk_under_trainers(worker, contents, lasts);
+        Ok(())
+    }
+
+    /// The machine keeps its power, so its trainers live on.
+    pub fn swap_disk_under_trainers(&mut self, worker: usize, contents: &Snapshot, lasts: Duration) {
         self.stop(Host::Worker(worker), lasts, true);
         self.folders[worker].disk.restore(contents);
         self.judge.disk_swapped(worker);
-        Ok(())
     }
 
     pub fn break_disk(&mut self, worker: usize, fault: Fault, lasts: Duration) {

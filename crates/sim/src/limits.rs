@@ -227,7 +227,8 @@ pub fn read_on_in_another_line(has_dropped: bool) -> Verdict {
     world.pause(trainer, world.now + FOR_GOOD);
     world.run_for(A_WHILE)?;
 
-    world.restore(&first_line, 0..3)?;
+    world.restore(&first_line, 0..2)?;
+    world.swap_disk_under_trainers(2, &first_line.disks[2], RESTART_AFTER);
     world.run_for(A_WHILE)?;
     world.resume(trainer);
     world.run_for(A_WHILE)?;
