@@ -105,11 +105,11 @@ TAKEDOWN_BUGS = {
 }
 RELAY_TRANSPORT = "sender/src/relay_transport.rs"
 RELAY_BUGS = {
-    "await a credit for an offer that was taken back": [
+    "await a second credit with no new offer": [
         (
             RELAY_TRANSPORT,
-            "window.credit = Credit::None;",
-            "window.credit = Credit::AskedFor { number: 0 };",
+            "link.state.credit = Credit::None;",
+            "link.state.credit = Credit::AskedFor { number: 0 };",
         )
     ],
     "forget the bursts that are taken back from a slow relay": [
@@ -520,7 +520,7 @@ BUGS = TAKEDOWN_BUGS | {
         ("sender/src/planner.rs", "sample.0 < self.spec.sizes", "sample.0 + 1 < self.spec.sizes"),
     ],
     "in file order, read from the store what another sender has on its disk": [
-        ("master/src/director/segments/by_files.rs", "(copied | offer.copies, ", "(copied, "),
+        ("master/src/director/segments/by_files.rs", "(copied | offer.at_hand(), ", "(copied, "),
     ],
     "refill from no last owner": [
         ("worker/src/tasks/holders.rs", "origin.epoch.checked_sub(1)];", "None];"),
