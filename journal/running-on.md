@@ -88,6 +88,14 @@ Its jobs from 27000000000 on have slow ports, and spend much of their time runni
 I found one more by reading. **After a restart, the plan for the goal freed what had come ahead,** whose side information was gone: 66% more bytes in two epochs of a script.
 A disk that has all of the goal's slice now keeps all else until the release. That does not hold once the job has dropped samples, since only a plan's freeing erases their XORs.
 
+## On separate machines
+
+With 30 workers and slices of 6 GB, the head start was 3.4 s, or 19% of a stream. [That entry](the-main-job-with-slow-machines.md) has the runs. Where hosts stalled disks for 10 to 30 s, they showed three things.
+
+- **Two workers' fetches stood still for 9 s, until a third had drained its backlog.** By the code, the third's word that it awaits its turn had paused the relays, and a pause holds fetches too. A relay with an open fetch no longer pauses for that. This has not run there again.
+- **Those epochs put 4% more on the link.** A worker that must fetch loses all that waits for it of the next stream, and so does one that reads nothing for 10 s once its queue is full. I did not tell the two apart.
+- Disks read 16 to 17 GB an epoch, against 14 before. I did not trace it.
+
 ## What stands in the way
 
 - **Room.** With 30 workers and a spare of 2, the tightest disk had room for 15 to 17% of a stream, or 1.0 s. Tails were 1.0 to 2.2 s. Among 240 workers with a few hundred samples each, I expect next to none, and did not measure it.

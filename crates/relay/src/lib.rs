@@ -316,6 +316,7 @@ impl Relay {
     /// Whether the stream and the fetches must wait, because workers would miss them or drop them. A slow relay also
     /// holds them until it has delivered the last, since only what has not crossed can be taken back.
     fn is_paused(&mut self, now: Time) -> bool {
+        self.workers.serves_fetches = self.senders.has_open_fetches();
         let is_new = self.first_sender_at.is_some_and(|at| now < at + WAIT_FOR_WORKERS);
         (is_new && self.workers.len() < self.job_workers)
             || self.workers.is_congested(now, self.job_relays)

@@ -205,6 +205,10 @@ impl Senders {
         Some(fetch).filter(|fetch| !fetch.is_late)
     }
 
+    pub fn has_open_fetches(&self) -> bool {
+        !self.fetches.is_empty()
+    }
+
     pub fn forget_fetches_of(&mut self, worker: LinkId) {
         for (ticket, fetch) in self.fetches.extract_if(.., |_, fetch| fetch.worker == worker) {
             if let Some(sender) = self.links.get_mut(&fetch.sender) {

@@ -329,7 +329,7 @@ fn a_worker_whose_disk_is_busy_is_waited_for_unless_it_is_one_of_many_or_has_hun
 }
 
 #[test]
-fn even_one_of_many_workers_is_waited_for_while_it_awaits_its_turn() {
+fn one_of_many_workers_is_waited_for_while_it_awaits_its_turn_unless_another_fetches() {
     for (says_so_at, now, is_waited_for) in [(5000, 5000, true), (2000, 5000, false), (10_000, 10_000, false)]
     {
         let (mut relay, out) = (relay(), &mut Outbox::default());
@@ -343,6 +343,9 @@ fn even_one_of_many_workers_is_waited_for_while_it_awaits_its_turn() {
             .receive_from_worker(ms(says_so_at), LinkId(1), address_of("w1"), ToRelay::AwaitsItsTurn, out)
             .unwrap();
         assert_eq!(relay.workers.is_congested(ms(now), 1), is_waited_for, "said at {says_so_at} ms");
+        relay.senders.add(Time::ZERO, LinkId(1000), Incarnation(2));
+        relay.senders.open_fetch(ms(now), LinkId(2), 1, 1000).unwrap();
+        assert!(!relay.is_paused(ms(now + 1)), "another worker's fetch must not wait for it");
     }
 }
 

@@ -127,7 +127,7 @@ fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
     mark!("the job has no faults", world.scenario.fault_mix == FaultMix::None);
     mark!("only the master crashes", world.scenario.fault_mix == FaultMix::MasterCrashes);
     match world.scenario.fault_mix {
-        FaultMix::None if world.scenario.has_stragglers => {
+        FaultMix::None if world.scenario.has_stragglers && world.scenario.is_one_pass() => {
             check_the_accounts(&world).and(world.check_what_stragglers_cost(seed))?
         }
         FaultMix::None => check_the_accounts(&world).and(world.scenario.check_the_stores_reads())?,

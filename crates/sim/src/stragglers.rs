@@ -130,7 +130,7 @@ impl World {
         }
     }
 
-    /// With no cap the link never runs on, so that job's bytes are the measure.
+    /// With no cap the link never runs on, so that job's bytes are the measure. With several legs they depend on the cap itself.
     pub fn check_what_stragglers_cost(&self, seed: u64) -> Verdict {
         let mut scenario = Scenario { has_stragglers: false, ..self.scenario.clone() };
         scenario.link.bits_per_second = None;

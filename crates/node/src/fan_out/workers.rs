@@ -66,6 +66,8 @@ pub struct Workers {
     /// Present under a relay's cap: queues that are long only for one of several relays count once they have been so for this long.
     patience: Option<Duration>,
     long_since: Option<Time>,
+    /// Whether a worker's fetch is open. The caller keeps it up to date.
+    pub serves_fetches: bool,
     /// As of the last check.
     is_congested: bool,
     active: usize,
@@ -130,6 +132,7 @@ impl Workers {
             batch_bytes: 0,
             patience: None,
             long_since: None,
+            serves_fetches: false,
             is_congested: false,
             active: 0,
             long_queues: 0,
@@ -398,12 +401,14 @@ impl Workers {
     }
 
     /// Whether a stream that runs ahead of the release is about to drop for a worker that the release waits for anyway.
+    /// A pause would hold fetches up too, and the release waits for those.
     fn waits_for_a_turn(&self, now: Time) -> bool {
         let half_full_bytes = self.full_queue_bytes() / 2;
-        let waits = self.queues.values().any(|worker| {
-            now < worker.awaits_its_turn_until.min(worker.moved_at + BUSY_DISK_HANGS_AFTER)
-                && worker.queued_bytes() > half_full_bytes
-        });
+        let waits = !self.serves_fetches
+            && self.queues.values().any(|worker| {
+                now < worker.awaits_its_turn_until.min(worker.moved_at + BUSY_DISK_HANGS_AFTER)
+                    && worker.queued_bytes() > half_full_bytes
+            });
         mark!("a stream that has run on pauses for a worker that is behind", waits);
         waits
     }

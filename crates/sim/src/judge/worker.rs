@@ -498,18 +498,30 @@ impl WorkerWatch {
             return self.check_records(goal, slices.share(goal, roster, index, &self.disk.durable_records()));
         }
         let arrivals = slices.arrivals(goal, roster, index);
+        self.check_nothing_held_is_wanted(goal.epoch, &self.process.coming.clone(), &arrivals, needs)?;
+        self.check_side_information(&arrivals, needs)
+    }
+
+    fn check_nothing_held_is_wanted(
+        &mut self,
+        epoch: Epoch,
+        slice: &[SampleId],
+        arrivals: &[Arrival],
+        needs: &Needs,
+    ) -> Verdict {
+        let name = &self.name;
         // Under faults a sample can be lost or pushed out, and be wanted again for good reason.
         if self.fault_mix == FaultMix::MasterCrashes {
             let held = self.disk.durable();
             let offered = arrivals.iter().flat_map(|arrival| arrival.wants.iter());
-            let samples = self.process.coming.iter().copied().chain(offered.filter_map(|it| it.sample()));
+            let samples = slice.iter().copied().chain(offered.filter_map(|it| it.sample()));
             let wanted_anyway =
                 BTreeSet::from_iter(samples.filter(|it| wants(needs, it) && held.contains(it)));
-            let first = self.process.wanted_though_held.entry(goal.epoch).or_insert(wanted_anyway.clone());
+            let first = self.process.wanted_though_held.entry(epoch).or_insert(wanted_anyway.clone());
             let again = &wanted_anyway - first;
             ensure!(again.is_empty(), "promise 4: {name} has samples {again:?} sent again");
         }
-        self.check_side_information(&arrivals, needs)
+        Ok(())
     }
 
     /// A worker that is behind has yet to get some of the grid's records, whose packets do not depend on them.
@@ -517,7 +529,15 @@ impl WorkerWatch {
         let roster = self.process.roster.as_ref().ok_or("a goal came before any roster")?;
         let index = roster.index_of(&self.name).ok_or("a worker that is no member has needs")?;
         match slices.spec.grid {
-            None => self.check_side_information(&slices.arrivals(next, roster, index), needs),
+            None => {
+                let arrivals = slices.arrivals(next, roster, index);
+                // What a worker has freed is known only once it has turned.
+                if self.process.acknowledged {
+                    let slice = slices.of(&next.epoch.into(), roster, &self.name)?;
+                    self.check_nothing_held_is_wanted(next.epoch, &slice, &arrivals, needs)?;
+                }
+                self.check_side_information(&arrivals, needs)
+            }
             Some(_) if self.process.acknowledged => {
                 self.check_records(next, slices.share(next, roster, index, &self.disk.durable_records()))
             }
