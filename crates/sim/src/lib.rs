@@ -67,7 +67,7 @@ pub use self::{
         FIRST_CHANGES_IN_LEGS_SEED, FIRST_CHANGES_SEED, FIRST_MIXTURE_SEED, FIRST_READERS_SEED,
         FIRST_ROUNDS_SEED,
     },
-    run::{Outcome, Sweep, find, replay, run, sweep},
+    run::{Outcome, Sweep, breach_in_other_courses, find, replay, run, sweep},
     scenario::{
         FIRST_BACKUP_SEED, FIRST_BREAKDOWN_SEED, FIRST_CAPPED_PEERS_SEED, FIRST_DAMAGE_SEED,
         FIRST_FORGERY_SEED, FIRST_LARGE_BURSTS_SEED, FIRST_LAUNCH_SEED, FIRST_LEDGER_SEED,

@@ -60,7 +60,7 @@ pub struct Sweep {
 
 /// On failure, the promise that was broken and how.
 pub fn run(seed: u64) -> Result<Outcome, String> {
-    catch_unwind(AssertUnwindSafe(|| play(seed, Trace::default()))).unwrap_or_else(|panic| {
+    catch_unwind(AssertUnwindSafe(|| play(seed, seed, Trace::default()))).unwrap_or_else(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(format!("panic: {}", text.unwrap_or_default()))
@@ -70,7 +70,13 @@ pub fn run(seed: u64) -> Result<Outcome, String> {
 /// As [`run`], printing every message and fault.
 pub fn replay(seed: u64) -> Result<Outcome, String> {
     println!("{}", Scenario::draw(seed));
-    play(seed, Trace::printing())
+    play(seed, seed, Trace::printing())
+}
+
+/// Runs one seed's job with the delays and faults of each of the `courses`. Returns the first breach.
+pub fn breach_in_other_courses(job: u64, courses: Range<u64>) -> Option<String> {
+    let breach = |seed| Some(format!("course {seed}: {}", play(job, seed, Trace::default()).err()?));
+    courses.into_par_iter().find_map_first(breach)
 }
 
 pub fn sweep(seeds: Range<u64>) -> Sweep {
@@ -115,9 +121,9 @@ impl Outcome {
     }
 }
 
-fn play(seed: u64, trace: Trace) -> Result<Outcome, String> {
+fn play(job: u64, seed: u64, trace: Trace) -> Result<Outcome, String> {
     reshuffle_marks::take();
-    let mut world = World::new(Scenario::draw(seed), seed, trace);
+    let mut world = World::new(Scenario::draw(job), seed, trace);
     let began = world.now;
     world.run_until_faults_have_ended()?;
     world.finish()?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use reshuffle_node::Memory;
 use reshuffle_plan::SchemeKind;
+use reshuffle_store::File;
 
 use crate::{
     corpus::MemoryCorpus,
@@ -92,9 +93,19 @@ impl Scenario {
     }
 }
 
-/// A job with no fault, in which one worker's port stands still at the end of a step until the link has sent all of the
-/// next. Then the script may restart every other worker. Returns the bytes of packets up to two releases later.
-pub fn bytes_around_a_run_on(restarts: bool) -> Result<u64, String> {
+/// What befalls a job in the middle of its second step.
+#[derive(Clone, Copy, Default)]
+pub struct Upsets {
+    /// The first worker's port stands still until the link has sent all of the next step.
+    pub has_a_straggler: bool,
+    /// A few of that worker's samples go bad, so it has to fetch.
+    pub has_damage: bool,
+    /// Two steps' time later, every other worker restarts.
+    pub has_restarts: bool,
+}
+
+/// Returns the bytes of packets from that step to two releases later.
+pub fn bytes_around_a_run_on(upsets: Upsets) -> Result<u64, String> {
     let mut scenario =
         Scenario::plain(MemoryCorpus::new(vec![2000; 320], u32::MAX), 8, &mut Random::new(0, "run on"));
     (scenario.link.bits_per_second, scenario.fault_mix) = (Some(1_000_000), FaultMix::Random);
@@ -105,13 +116,20 @@ pub fn bytes_around_a_run_on(restarts: bool) -> Result<u64, String> {
     let releases = |count| move |world: &World| world.judge.link.payload_by_release.len() >= count;
     ensure!(world.run_until(world.now + 60 * STEP, releases(2))?, "script: no step was released");
     world.run_for(STEP / 2)?;
-    world.network.cut(Host::Relay(0), Host::Worker(0), world.now + 5 * STEP / 2);
+    if upsets.has_damage {
+        let disk = world.folders[0].disk.clone();
+        (0..12).for_each(|it| world.judge.damage(0, || disk.flip_byte(File::Data, 23_000 * it)));
+    }
+    if upsets.has_a_straggler {
+        world.network.cut(Host::Relay(0), Host::Worker(0), world.now + 5 * STEP / 2);
+    }
     world.run_for(2 * STEP)?;
-    ensure!(world.judge.link.run_on_bytes.0 > 50_000, "script: the link has not run on");
-    if restarts {
+    let has_run_on = world.judge.link.run_on_bytes.0 > 50_000;
+    ensure!(has_run_on || !upsets.has_a_straggler, "script: the link has not run on");
+    if upsets.has_restarts {
         (1..8).for_each(|worker| world.stop(Host::Worker(worker), STEP / 10, true));
     }
-    ensure!(world.run_until(world.now + 60 * STEP, releases(4))?, "stuck: no epoch follows the restarts");
+    ensure!(world.run_until(world.now + 60 * STEP, releases(4))?, "stuck: no epoch follows");
     Ok(world.judge.link.payload_by_release[3] - world.judge.link.payload_by_release[1])
 }
 

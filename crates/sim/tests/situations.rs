@@ -8,6 +8,7 @@ use reshuffle_sim::{
     limits::upgrade_after_one_side_is_lost,
     long_waits::{PASS, read_on_after_a_wipe},
     races::{take_back_a_request_for_a_later_epoch, wipe_a_worker_beside_a_lost_founding},
+    stragglers::{Upsets, bytes_around_a_run_on},
 };
 
 /// So many seeds are tried, from the test's own on, before the test asks for a new one.
@@ -46,14 +47,27 @@ fn after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought() {
 #[test]
 #[ignore = "a known issue"]
 fn a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender() {
-    assert_eq!(reshuffle_sim::sweep(400_390_060_506..400_390_060_507).failures, Default::default());
+    assert_eq!(reshuffle_sim::breach_in_other_courses(400_390_060_506, 0..20), None);
 }
 
 #[test]
 fn workers_that_restart_ahead_of_a_release_keep_what_the_next_stream_has_brought() {
-    let [calm, restarted] =
-        [false, true].map(|it| reshuffle_sim::stragglers::bytes_around_a_run_on(it).unwrap());
+    let upsets = |has_restarts| Upsets { has_a_straggler: true, has_restarts, has_damage: false };
+    let [calm, restarted] = [false, true].map(|it| bytes_around_a_run_on(upsets(it)).unwrap());
     assert!(restarted <= calm + calm / 10, "{restarted} bytes with the restarts, and {calm} without");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_worker_that_is_behind_and_has_to_fetch_keeps_the_next_stream() {
+    let bytes = |has_a_straggler, has_damage| {
+        bytes_around_a_run_on(Upsets { has_a_straggler, has_damage, has_restarts: false }).unwrap()
+    };
+    let (apart, both) = (bytes(true, false).max(bytes(false, true)), bytes(true, true));
+    assert!(
+        both <= apart + apart / 50,
+        "{both} bytes with the delay and the damage, and {apart} with either"
+    );
 }
 
 #[test]
