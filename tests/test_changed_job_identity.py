@@ -5,9 +5,8 @@ import socket
 
 import pytest
 
-from cluster import wait_until
 from launches import train
-from test_job_identity import NAMED, UNNAMED, refuse, run_and_drop, succeed
+from test_job_identity import LEAVING, NAMED, UNNAMED, refuse, run_and_drop, succeed
 from test_named_launch import epochs_in, go_on
 
 
@@ -98,9 +97,11 @@ def test_a_former_head_that_lacks_an_additions_manifest_leaves_the_corpus_to_ano
     go_on(site, corpus, "ab", 0, *NAMED)
     run_and_drop(site, corpus, "ba", *NAMED, add=True)
     (tmp_path / "corpus/added").unlink()
-    _, other = site.launch("ab", *NAMED, XDG_CACHE_HOME=tmp_path / "empty")
-    wait_until(lambda: "worker" in other.nodes(), "its nodes run")
-    assert "master" in other.nodes()
+    machines = site.launch("ab", *NAMED, *LEAVING, XDG_CACHE_HOME=tmp_path / "empty")
+    for machine in machines:
+        machine.tell("hello")
+        machine.answer()  # Commands begin once the launch has taken effect.
+    assert ["master" in machine.nodes() for machine in machines] == [False, True]
 
 
 def test_a_head_that_sets_a_trial_aside_keeps_the_manifest_that_both_share(site, corpus):

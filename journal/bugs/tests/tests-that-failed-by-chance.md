@@ -13,7 +13,9 @@
 
 ## The test was at fault
 
-**`test_a_former_head_that_lacks_an_additions_manifest_leaves_the_corpus_to_another`** saw a machine's sender and worker, and not its master. Our first guess was that the master had yet to start, but `run` starts it before those. The rig told nodes by `/proc/PID/cmdline`, which is empty in the second half of an `exec`, when the parent has already gone on. Under load it was empty just after 6 of 300 starts. The rig now waits that out, for every test that lists a machine's nodes.
+**`test_a_former_head_that_lacks_an_additions_manifest_leaves_the_corpus_to_another`** saw a machine's sender and worker, and not its master. Its last launch lacked the `--moved-from` that it has needed since [the place is in the record](../../the-place-is-in-the-record.md). So that master always refused, and the test passed only by seeing it before it exited. The test now gives the flag, waits until the commands run, and checks both machines.
+
+We guessed wrong twice, for want of the master's log. The first guess was that the master had yet to start, but `run` starts it before the others. The second was that the rig had missed it: `/proc/PID/cmdline` is empty in the second half of an `exec`, as it was just after 6 of 300 starts under load. That is true, and the rig now waits it out, but the test failed again.
 
 **`a_late_request_is_overtaken_once_it_is_known_what_is_usual`** hung in one of 19 runs. It needs two repeats, and its first 100 requests paid for three. Under load, the last 36 of those could be late themselves, and spend them. It now makes the 64 that tell what is usual, of which none can be late. Its store could also give one hang to two requests, and so hang three, which a lock prevents.
 
