@@ -25,9 +25,9 @@ So one path must also end in the other, and the two readings must differ. Under 
 
 ## A new name and a new reading
 
-If both a file's name and its reading have changed, neither bytes nor times tie its rows to the old ones. We took it for another file, and [lost takedowns](bugs/changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md).
+If both a file's name and its reading have changed, neither bytes nor times tie its rows to the old ones. We take it for another file, and [lose takedowns](bugs/changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md).
 
-The rule is now the third row's. If a file with a taken-down row has gone, and one of its size has come that is read in another way, that row is unclear. `index` has the corpus, so it settles unclear rows: it reads the new file with the old one's path, columns and types, and compares the row's hash. The answer goes into the note `found-*`.
+We tried this rule in 40fccc55a, and undid it. If a file with a taken-down row has gone, and one of its size has come that is read in another way, that row is unclear. `index` reads the new file with the old one's path, columns and types, and compares the row's hash.
 
 | option | outcome |
 |---|---|
@@ -35,11 +35,11 @@ The rule is now the third row's. If a file with a taken-down row has gone, and o
 | A takedown that binds a row and no bytes | Not built. Rows would be lost if `index` died before writing it, and for a takedown that is made later, on another manifest |
 | Follow files from each manifest to the next | Not built. It needs every manifest in between, and under narrow columns different files look equal |
 | A hash of each file in the manifest | Not built. Stored manifests have none, and `--columns` reads only a part of a file |
-| Unclear, until `index` has read the file | Chosen. Without the note the job stops, so no fault brings the row back |
+| Unclear, until `index` has read the file | Built, and undone. See below |
 
-**Cost,** not timed. Each new manifest reads such files once more, unless marks settle their rows. A job on a former manifest cannot have its files read, so it stops even if two sizes are equal by chance.
+**Our wrong guess** was that equal sizes are rare, and that readings seldom differ. Rows of a fixed length give all files one size, and each partition's value makes another reading. So a rolling window of days [stopped jobs](bugs/changes/a-new-partitions-takedown-stopped-a-job.md), since a job on a former manifest cannot have its files read. One equal row [passed for a whole file](bugs/changes/index-took-down-a-new-partitions-row.md). And 60 new files were read 61 times, in 16.7 s against 0.5 s.
 
-**Left.** An added source is no version of the corpus, so nothing has "gone" from it, and among thousands of files some sizes are equal. There a row with a new name and new bytes counts as a new sample. So does one in a copy of a file that is still there.
+To compare all rows would mend the wrong answer, but not the stopped job. A rule with no guess needs a hash of each file in the manifest.
 
 ## Manifests of 0.3.0
 

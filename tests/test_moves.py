@@ -10,7 +10,7 @@ from contextlib import closing
 
 import pytest
 
-from cluster import Cluster, Nodes, wait_until
+from cluster import Cluster, Nodes, output_of, wait_until
 from launches import assert_refused_by_all, train
 from open_bugs import bug_shows
 from recipes import TRAINER, command, launch
@@ -170,6 +170,40 @@ def test_a_move_does_not_get_round_the_refusal_of_another_line(
     done = command(*line, "--moved-from", path, "--dir", tmp_path / "a", "--", "true")
     assert (done.returncode != 0, "would not continue it" in done.stderr) == (True, True), done.stderr
     command(*line, "--dir", tmp_path / "a", "--", "true").check_returncode()
+
+
+@pytest.mark.parametrize("on_the_view", ["the job that moves", "the other"])
+def test_an_unnamed_job_moves_without_the_drops_of_one_on_another_view(
+    up, tmp_path, folder, store, samples, path, listing, on_the_view
+):
+    first, blocked, *_ = samples
+    output_of("index", folder, "--manifest", path, "--view", "v", "--block", listing([blocked]))
+    ours, theirs = [["--view", "v"] * (on_the_view == it) for it in ["the job that moves", "the other"]]
+    other = up(1, "--readers", 2, "--manifest", path, *theirs, corpus=folder)
+    other.epoch(0)
+    other.command("corpus", "drop", "--keys", listing([first]))
+    new = shutil.copytree(store.root, tmp_path / "new") / "job"
+    job = up(1, "--readers", 2, "--manifest", new, "--moved-from", path, *ours, corpus=folder)
+    assert keys_of(job, 0) == set(samples) - ({blocked} if ours else set())
+
+
+def test_a_move_leaves_no_takedown_where_a_link_once_led(
+    tmp_path, keys_in, refusal_of, folder, store, samples, take_down
+):
+    (tmp_path / "latest").symlink_to(store.root)
+    output_of("index", folder, "--manifest", given := tmp_path / "latest/ours")
+    keys_in(0, "--manifest", given)
+    shutil.copytree(store.root, tmp_path / "archive")
+    gone, *rest = samples
+    take_down(given, [gone])
+    (shutil.copytree(folder, tmp_path / "grown") / "new.bin").write_bytes(b"new")
+    output_of("index", tmp_path / "grown", "--manifest", tmp_path / "v2/ours")
+    (tmp_path / "next").symlink_to(tmp_path / "v2")
+    (tmp_path / "next").replace(tmp_path / "latest")
+    line = ["--manifest", tmp_path / "archive/ours", "--moved-from", given]
+    assert "are taken down from" in refusal_of(*line)
+    shutil.copytree(store.root, tmp_path / "archive", dirs_exist_ok=True)
+    assert keys_in(1, *line) == set(rest)
 
 
 def test_a_forgotten_manifest_is_named_before_any_other_advice(keys_in, refusal_of, folder, samples, path):

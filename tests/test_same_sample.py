@@ -2,7 +2,6 @@
 
 # ruff: noqa: F811
 
-import json
 import os
 import re
 import shutil
@@ -18,6 +17,7 @@ from open_bugs import bug_shows
 from recipes import command, refusal
 from test_added_copies import rows
 from test_corpus_lists import write
+from test_indexing_in_place import Up
 from test_takedown import listing, take_down, visible  # noqa: F401
 from test_takedown_jobs import keys_of
 
@@ -163,11 +163,8 @@ def test_a_row_whose_new_bytes_are_common_stays_down_in_a_renamed_file(
     output_of(*index, "--columns", "year")
     (folder / "0.parquet").rename(folder / "2.parquet")
     output_of(*index, "--columns", "year")
-    assert visible(folder, manifest, columns=["year"]) == all_rows(1, 2) - {"2.parquet#1"}
-    save(folder / "3.parquet", has_a_null=False)
-    os.utime(folder / "2.parquet", (1e9, 1e9))
-    output_of(*index, "--columns", "year")
-    assert visible(folder, manifest, columns=["year"]) == all_rows(1, 2, 3) - {"2.parquet#1"}
+    with bug_shows():
+        assert visible(folder, manifest, columns=["year"]) == all_rows(1, 2) - {"2.parquet#1"}
 
 
 def all_rows(*shards: int) -> set[str]:
@@ -175,9 +172,8 @@ def all_rows(*shards: int) -> set[str]:
 
 
 @pytest.mark.parametrize("column", ["text", "year"])
-@pytest.mark.parametrize("is_renamed", [True, False])
-def test_index_reads_whether_a_new_file_is_a_renamed_one_with_other_columns(
-    folder: Path, take_down: TakeDown, column: str, is_renamed: bool
+def test_a_new_file_of_a_deleted_ones_size_keeps_its_rows_under_other_columns(
+    folder: Path, take_down: TakeDown, column: str
 ) -> None:
     index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
     save(old := folder / "0.parquet", has_a_null=False, compression=None)
@@ -186,44 +182,47 @@ def test_index_reads_whether_a_new_file_is_a_renamed_one_with_other_columns(
     take_down(manifest, ["0.parquet#1"])
     save(new := folder / "2.parquet", has_a_null=False, compression=None)
     assert new.stat().st_size == old.stat().st_size
-    old.replace(new) if is_renamed else old.unlink()
+    old.unlink()
     output_of(*index, "--columns", column)
-    left = all_rows(1, 2) - ({"2.parquet#1"} if is_renamed else set())
-    assert visible(folder, manifest, columns=[column]) == left
+    assert visible(folder, manifest, columns=[column]) == all_rows(1, 2)
 
 
-def test_a_renamed_row_does_not_return_with_the_loss_of_a_note(folder: Path, take_down: TakeDown) -> None:
-    index = ["index", "--source", f"a={folder}", "--manifest", manifest := folder.with_name("job")]
-    save(folder / "0.parquet", has_a_null=False)
-    save(folder / "1.parquet", has_a_null=False)
+def save_days(folder: Path, *days: int) -> set[str]:
+    """Returns their keys. All files have one size, and the same values in row 1."""
+    for day in days:
+        (folder / f"day={day}").mkdir(parents=True)
+        table = pytest.importorskip("pyarrow").table({"value": [10 * day, 0, 10 * day + 2]})
+        pytest.importorskip("pyarrow.parquet").write_table(
+            table, folder / f"day={day}/0.parquet", compression=None, write_statistics=False
+        )
+    assert len({it.stat().st_size for it in folder.glob("*/0.parquet")}) == 1
+    return {f"day={day}/0.parquet#{row}" for day in days for row in range(3)}
+
+
+def test_a_new_partition_keeps_a_row_that_is_like_a_deleted_ones(folder: Path, take_down: TakeDown) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save_days(folder, 1)
+    keys = save_days(folder, 2)
     output_of(*index)
-    take_down(manifest, ["a/0.parquet#1"])
-    (folder / "0.parquet").rename(folder / "2.parquet")
-    output_of(*index, "--columns", "year")
-    for note in manifest.parent.glob("job.found-*"):
-        note.unlink()
-    show = ["show", *index[1:], "--columns", "year", "--readers", 2, "--global-batch", 8, "--step", 0]
-    show += ["--epoch", 0, "--trust-flags"]
-    assert "run `reshuffle index`" in refusal(*show)
-    assert "1 of its samples are taken down" in command(*index, "--columns", "year").stderr
-    shown = map(json.loads, output_of(*show).splitlines())
-    assert [it["key"] for it in shown if it["dropped"]] == ["a/2.parquet#1"]
+    take_down(manifest, ["day=1/0.parquet#1"])
+    keys |= save_days(folder, 3)
+    shutil.rmtree(folder / "day=1")
+    output_of(*index)
+    assert visible(folder, manifest) == keys
 
 
-def test_a_former_manifest_stops_at_a_row_that_was_taken_down_under_another_name_and_columns(
-    folder: Path, listing: Listing, take_down: TakeDown
+def test_a_takedown_in_a_new_partition_stops_no_job_on_an_old_one(
+    up: Up, folder: Path, take_down: TakeDown
 ) -> None:
     index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
-    save(folder / "0.parquet")
-    output_of(*index, "--view", "v", "--block", listing(["0.parquet#0"]))
-    (folder / "0.parquet").rename(folder / "1.parquet")
-    output_of(*index, "--columns", "text")
-    take_down(manifest, ["1.parquet#2"])
-    (folder / "1.parquet").rename(folder / "0.parquet")
-    with pytest.raises(reshuffle.Error) as error:
-        visible(folder, manifest, view="v")
-    take_down(place_named_in(str(error.value)), ["0.parquet#2"])
-    assert visible(folder, manifest, view="v") == {"0.parquet#1", "0.parquet#3"}
+    keys = save_days(folder, 1, 2)
+    output_of(*index)
+    job = up(1, "--job", "ours", "--manifest", manifest, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    save_days(folder, 3)
+    output_of(*index, "--exclude", "day=1/0.parquet")
+    take_down(manifest, ["day=3/0.parquet#2"])
+    assert keys_of(job, 1) == keys
 
 
 def test_the_marks_of_new_bytes_cast_no_doubt_on_a_row_that_had_moved(

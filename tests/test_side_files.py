@@ -116,6 +116,21 @@ def test_a_running_job_heeds_a_takedown_through_its_link_after_that_has_moved_on
     assert keys_of(job, 1) == set(rest)
 
 
+def test_another_corpus_behind_a_folders_link_casts_no_doubt_by_its_keys(
+    up: Up, tmp_path: Path, folder: Path, samples: Samples, path: Path, take_down: TakeDown
+) -> None:
+    key = next(iter(samples))
+    (shutil.copytree(folder, tmp_path / "other") / key).write_bytes(b"another sample")
+    output_of("index", tmp_path / "other", "--manifest", other := tmp_path / "v2/job")
+    take_down(other, [key])
+    for name, target in [("latest", path), ("next", other)]:
+        (tmp_path / name).symlink_to(target.parent)
+    job = up(1, "--job", "ours", "--manifest", tmp_path / "latest/job", "--readers", 2, corpus=folder)
+    job.epoch(0)
+    (tmp_path / "next").replace(tmp_path / "latest")
+    assert keys_of(job, 1) == set(samples)
+
+
 def test_a_master_with_no_copy_of_the_manifest_notices_that_its_link_has_moved_on(
     tmp_path: Path, folder: Path, samples: Samples, path: Path, take_down: TakeDown
 ) -> None:
@@ -241,6 +256,16 @@ def test_a_cache_hides_no_takedown(
         return
     with pytest.raises(reshuffle.Error, match="store's own URL"):
         reshuffle.open(folder, url)
+
+
+@pytest.mark.parametrize("status", [400, 405, 501])
+def test_a_web_server_need_take_no_queries(
+    folder: Path, samples: Samples, store: Any, url: str, take_down: TakeDown, status: int
+) -> None:
+    gone, *rest = samples
+    take_down(url, [gone])
+    store.interfere = lambda request: "?" in request.path and (status, b"")
+    assert visible(folder, url) == set(rest)
 
 
 @pytest.mark.parametrize("answer", [None, 501])

@@ -211,6 +211,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A cache that gave no age hid a takedown](changes/a-cache-with-no-age-hid-a-takedown.md)
 - [A takedown on a job's copy of an added manifest bound nothing](changes/a-takedown-on-a-copy-of-an-added-manifest.md)
 - [A view that was made through a link lay beside the link](changes/a-view-lay-beside-a-link.md)
+- [`index` took down a new partition's row](changes/index-took-down-a-new-partitions-row.md)
+- [A takedown in a new partition stopped a job on an old one](changes/a-new-partitions-takedown-stopped-a-job.md)
+- [A key in another manifest's folder stopped a job](changes/another-folders-key-stopped-a-job.md)
+- [A move was refused for a drop on another view](changes/a-move-was-refused-for-another-views-drop.md)
+- [A web server that answered queries with 405 had no manifest](changes/a-server-that-refused-queries-had-no-manifest.md)
+- [A move checked only where its link led now](changes/a-move-checked-where-a-link-led-now.md)
 - [On WebDAV one takedown overwrote another, or left half a file](changes/webdav-overwrote-a-takedown.md)
 - [A link that moved on took a running job along](changes/a-link-took-a-job-along.md)
 - [The former manifest at a URL did not serve all jobs](changes/a-former-manifest-at-a-url-was-of-no-use.md)

@@ -118,7 +118,13 @@ impl Launch {
             _ => {
                 let (name, spec) = (record.name.clone(), record.spec.clone());
                 self.args.check_nothing_stays(
-                    &Departure { home: home.to_string(), name, spec, is_recorded: true },
+                    &Departure {
+                        home: home.to_string(),
+                        trail: record.trail.clone(),
+                        name,
+                        spec,
+                        is_recorded: true,
+                    },
                     manifest,
                 )
             }

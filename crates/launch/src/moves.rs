@@ -43,6 +43,7 @@ impl LaunchFlags {
             report.changed.unwrap_or_else(|| self.job.resuming(Some(running.job.scheme)).spec(manifest));
         let job = Departure {
             home: self.home_of(running).into(),
+            trail: Vec::new(),
             name: running.name().cloned(),
             spec,
             is_recorded: true,
@@ -72,8 +73,16 @@ impl LaunchFlags {
             match moving.check_nothing_stays(&home, place, job, &drops, drops_of) {
                 Err(LookFailure::Refused(line)) => bail!(line),
                 Err(_) if moving.is_withheld() => thread::sleep(ASK_THE_FORMER_PLACE_EVERY),
-                _ => return Ok(()),
+                _ => break,
             }
+        }
+        if moving.is_from_a_silent_place() {
+            return Ok(());
+        }
+        let own = manifest.path().to_string_lossy();
+        match moving.check_nothing_stays_behind_a_link((&home, &own), place, job, &drops, drops_of) {
+            Err(LookFailure::Refused(line)) => bail!(line),
+            _ => Ok(()),
         }
     }
 

@@ -57,6 +57,8 @@ pub struct Look {
 #[derive(Clone)]
 pub struct Departure {
     pub home: String,
+    /// Where links at that place have led, if the record is at hand.
+    pub trail: Vec<String>,
     pub name: Option<JobName>,
     /// With every change that the master knows of.
     pub spec: JobSpec,
@@ -145,6 +147,7 @@ impl Master {
                 .and_then(|job| Some((job.name.clone()?, job.spec.clone()))),
             leaves: self.home_to_leave().zip(self.known_settings()).map(|(home, spec)| Departure {
                 home: home.into(),
+                trail: self.council.latest().map(|it| it.payload.trail.clone()).unwrap_or_default(),
                 name: self.recorded_name().cloned(),
                 spec: spec.clone(),
                 is_recorded: self.council.latest().is_some(),

@@ -91,6 +91,8 @@ pub struct Series<E = Entry> {
     patience: Patience,
     course: Course,
     names: Vec<ChangeFiles<E>>,
+    /// So many of the first names lie in another manifest's folder, to which a link has moved on.
+    foreign: usize,
     /// How often what the files hold has been seen to change.
     version: u64,
     /// That of the job's record.
@@ -106,6 +108,7 @@ impl<E: Kind> Series<E> {
             course: Course::of(given),
             patience,
             names: Vec::new(),
+            foreign: 0,
             version: 0,
             trail: Vec::new(),
             restores: true,
@@ -118,7 +121,9 @@ impl<E: Kind> Series<E> {
         let (mut names, manifests) = self.course.follow()?;
         self.course.extend(&mut self.trail);
         if E::BINDS_BY_THE_NAME {
-            names.splice(..0, self.course.given_besides(&names));
+            let besides = self.course.given_besides(&names);
+            self.foreign = besides.iter().take_while(|it| !self.course.is_given(it)).count();
+            names.splice(..0, besides);
         }
         if !names.iter().map(ToString::to_string).eq(self.names.iter().map(|it| it.manifest.to_string())) {
             self.version += u64::from(!self.names.is_empty());
@@ -150,6 +155,11 @@ impl<E: Kind> Series<E> {
         self.names.iter().try_fold(false, |is_seen, it| {
             Ok(is_seen || it.manifest.glance(&firsts, self.patience)?.iter().any(Option::is_some))
         })
+    }
+
+    /// How many entries lie in another manifest's folder, to which a link has moved on. They are those of the first names.
+    pub fn foreign_entries(&self) -> usize {
+        self.names[..self.foreign].iter().flat_map(ChangeFiles::entries).count()
     }
 
     pub fn at(&mut self, name: usize) -> &mut ChangeFiles<E> {

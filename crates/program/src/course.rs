@@ -84,6 +84,10 @@ impl Course {
         self.given.iter().map(in_its_real_folder).filter(|it| !is_among(names, it)).collect()
     }
 
+    pub fn is_given(&self, name: &ManifestPlace) -> bool {
+        is_among(&self.given, name)
+    }
+
     /// Whether the job's manifest is at this home, or was set aside from it. A place with none contradicts nothing at first.
     fn has_had_ours(&self, home: &ManifestPlace) -> Result<bool, CorpusError> {
         let Some(ours) = self.digest else { return Ok(true) };

@@ -13,6 +13,7 @@ use reshuffle_plan::grid::TakenDrops;
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
+    course::left_by_its_link,
     moves::{ChangesOfJob, objection_to_line},
     pinning::ManifestPlace,
     reached::Reached,
@@ -90,6 +91,22 @@ impl Move {
         let objection =
             objection_to_line(home, place, self.moved_from.as_ref()).map_err(|it| failure_of(&it))?;
         objection.map_or(Ok(()), |line| Err(LookFailure::Refused(line)))
+    }
+
+    /// As [`Self::check_nothing_stays`], where the job's manifest is if links at its `home` have moved on to another. This
+    /// machine may have the manifest at `own`. Returns that place.
+    pub fn check_nothing_stays_behind_a_link(
+        &self,
+        (home, own): (&ManifestPlace, &str),
+        place: Option<&ManifestPlace>,
+        job: &Departure,
+        drops: &TakenDrops,
+        drops_of: impl FnOnce(&Takedowns) -> Result<TakenDrops, LookFailure>,
+    ) -> Result<Option<ManifestPlace>, LookFailure> {
+        let Some(left) = left_by_its_link(home, &job.trail, own, job.spec.corpus) else { return Ok(None) };
+        // The manifest has just been read there, so that place is never given up.
+        Self::new(None, self.paths.clone()).check_nothing_stays(&left, place, job, drops, drops_of)?;
+        Ok(Some(left))
     }
 
     /// Fails unless the job, at the new `place` with these `drops`, has all takedowns and changes that it would have at

@@ -54,11 +54,18 @@ impl<'a> ChangesOfJob<'a> {
 
     /// Whether a line with no record may mean a job that has changes here, and that it would not continue: one with its
     /// name, or an unnamed one with its settings. Such a line is refused at this place, and so must not get round it.
+    /// That refusal is for a corpus that was indexed anew, so it tells a job on a view from any other unnamed one.
     pub fn may_be_meant(&self, place: Option<&ManifestPlace>) -> Result<bool, CorpusError> {
         let (name, spec) = (filed_as(self.job.name.as_ref()), &self.job.spec);
         let mut entries = self.files.iter().flat_map(ChangeFiles::entries).map(|it| it.1);
+        let is_on_a_view = |job: &JobSpec| {
+            let mut names = place.into_iter().chain(self.files.iter().map(|it| &it.manifest));
+            names.find_map(|it| it.find_beside(job.corpus)).is_some_and(|it| it.is_view())
+        };
         let is_meant = |it: &Entry| match (filed_as(it.job.as_ref()), name) {
-            (None, None) => have_one_line(&it.settings, spec),
+            (None, None) => {
+                have_one_line(&it.settings, spec) && !is_on_a_view(spec) && !is_on_a_view(&it.settings)
+            }
             (None, Some(_)) => are_alike(&it.settings, spec),
             (theirs, ours) => theirs == ours,
         };

@@ -4,7 +4,7 @@
 use std::{collections::HashSet, env, path::Path, slice};
 
 use anyhow::{Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, Location, Manifest, Patience, Takedown, TakenSamples, quoted};
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, quoted};
 use reshuffle_plan::{
     JobSpec, SampleId,
     grid::{Addition, SampleSet, TakenDrops},
@@ -205,14 +205,27 @@ impl Takedowns {
     }
 
     /// Each takedown's samples. Fails if nothing shows whether another sample is meant, until that is taken down too. A
-    /// later takedown of its key has said so.
+    /// later takedown of its key has said so. In another manifest's folder, a key may mean any sample, and so says nothing.
     fn samples_in(&self, whole: &Manifest, is_added: bool) -> Result<Vec<SampleSet>, CorpusError> {
         let all = self.all();
         let others = Vec::from_iter(self.places.iter().map(|it| it.manifest.clone()));
         let found = find_all(&all, whole, &self.home, &others)?;
+        let own = all.len() - self.places.foreign_entries();
         for (number, TakenSamples { rewritten, .. }) in found.iter().enumerate() {
             let open = rewritten.retaining(|&id| !found.iter().any(|it| it.settles(id)));
-            let later = &all[number + 1..];
+            if number >= own {
+                if let Some(&first) = open.first() {
+                    tracing::warn!(
+                        "{} now leads to another manifest, where {} is taken down with other bytes; if that is this job's \
+                         sample too, take it down from {}",
+                        self.manifest,
+                        quoted(&whole.label(first)?.key),
+                        self.home
+                    );
+                }
+                continue;
+            }
+            let later = &all[number + 1..own];
             // One on another manifest says nothing of an added sample, whose bytes stay as they were.
             let open = later
                 .iter()
@@ -250,8 +263,8 @@ impl Takedowns {
         let remedy = match own {
             Some(_) => "repeat its takedown under just that key, with that file as --manifest",
             None => {
-                "run `reshuffle index` if it has not said this itself. Then, if it is the same sample, repeat its \
-                 takedown on this manifest. If it is a new one, give its file another name, and index again"
+                "if it is the same sample, repeat its takedown on this manifest. If it is a new one, give its file \
+                 another name, and index again"
             }
         };
         let now = own.map_or("now".into(), |place| format!("in {place}"));
@@ -309,8 +322,8 @@ impl Takedowns {
     }
 
     /// Spares all who use this new manifest the search for the samples that were taken down from earlier ones.
-    pub fn carry_over_to(&self, whole: &Manifest, corpus: &Location) -> Result<()> {
-        note_all(&self.all(), whole, &self.home, corpus)
+    pub fn carry_over_to(&self, whole: &Manifest) -> Result<()> {
+        note_all(&self.all(), whole, &self.home)
     }
 
     /// Repeats on this new manifest the takedowns of rows that it reads as other bytes, so that later ones know those too.

@@ -1,12 +1,8 @@
 //! To find a takedown's samples in a manifest that was indexed anew takes a pass over it. `reshuffle index` makes that
-//! pass once, and notes the ids in a file `MANIFEST.found-HASH`. If a note is missing or damaged, the search is repeated.
-//! That has no corpus to read, so it leaves open the rows that `index` settled by reading.
+//! pass once, and notes the ids in a file `MANIFEST.found-HASH`. A note that is missing or damaged costs only time.
 
 use anyhow::Result;
-use reshuffle_corpus::{
-    CorpusError, Location, Manifest, Patience, Takedown, TakenSamples, set_aside_extension,
-};
-use reshuffle_plan::grid::SampleSet;
+use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, set_aside_extension};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -41,30 +37,20 @@ pub fn find_all(
         let elsewhere = elsewhere.iter().filter(|it| it.to_string() != home.to_string());
         [home].into_iter().chain(elsewhere).find_map(|it| open_by_digest(it, digest).transpose()).transpose()
     };
-    let mut found = Takedown::find_all(&others, whole, &open, None)?.into_iter();
+    let mut found = Takedown::find_all(&others, whole, &open)?.into_iter();
     Ok(known.into_iter().filter_map(|it| it.or_else(|| found.next())).collect())
 }
 
-/// Writes the notes that are missing. It first searches again, and reads the `corpus`, for each takedown that leaves a
-/// sample open.
-pub fn note_all(
-    takedowns: &[&Takedown],
-    whole: &Manifest,
-    home: &ManifestPlace,
-    corpus: &Location,
-) -> Result<()> {
-    let found = find_all(takedowns, whole, home, &[])?;
-    let clear = SampleSet::union(found.iter().flat_map(|it| [&it.samples, &it.cleared]));
-    let (open, settled): (Vec<_>, Vec<_>) =
-        takedowns.iter().copied().zip(found).partition(|it| it.1.rewritten.iter().any(|&id| !clear.has(id)));
-    let write = |(takedown, found): (&Takedown, TakenSamples)| {
+/// Writes the notes that are missing, and those in which a former manifest may since have settled a sample.
+pub fn note_all(takedowns: &[&Takedown], whole: &Manifest, home: &ManifestPlace) -> Result<()> {
+    let lacks_a_note = |it: &&Takedown| at_hand(it, whole, home).is_none_or(|it| !it.rewritten.is_empty());
+    let takedowns = Vec::from_iter(takedowns.iter().copied().filter(lacks_a_note));
+    let found = Takedown::find_all(&takedowns, whole, &|digest| open_by_digest(home, digest))?;
+    for (takedown, found) in takedowns.iter().zip(found) {
         let name = name_of(takedown, whole);
-        home.beside(&name).replace(&encode(&Note { name, found }))
-    };
-    settled.into_iter().filter(|it| at_hand(it.0, whole, home).is_none()).try_for_each(write)?;
-    let open = Vec::from_iter(open.into_iter().map(|it| it.0));
-    let found = Takedown::find_all(&open, whole, &|digest| open_by_digest(home, digest), Some(corpus))?;
-    open.into_iter().zip(found).try_for_each(write)
+        home.beside(&name).replace(&encode(&Note { name, found }))?;
+    }
+    Ok(())
 }
 
 /// Where `reshuffle index` keeps the manifest with this digest, once it has replaced it.

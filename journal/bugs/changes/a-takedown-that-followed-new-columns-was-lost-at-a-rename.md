@@ -8,6 +8,8 @@
 
 **Fix.** `index` repeats the takedown on the new manifest for each row that is down with bytes that no mark has, and fails if it cannot.
 
-That fix was not enough. A row whose new bytes other rows have too, such as a bare label, gets no mark, and was still lost. So was any row whose file was renamed before the first `index` with other columns. The cause was a guess: another name meant another file. [Now `index` reads the file](../../one-test-for-the-same-sample.md#a-new-name-and-a-new-reading).
+**Still open.** A row whose new bytes other rows have too, such as a bare label, gets no mark, and is lost at a rename. So is any row whose file is renamed before the first `index` with other columns.
 
-**Tests.** `test_a_row_stays_down_by_the_bytes_that_other_columns_gave_it`, `test_a_row_whose_new_bytes_are_common_stays_down_in_a_renamed_file` and the three after it, in `tests/test_same_sample.py`.
+**Tried, and undone.** 40fccc55a [took files of one size for perhaps renamed, and read them to tell](../../one-test-for-the-same-sample.md#a-new-name-and-a-new-reading). In a partitioned table that [took an innocent row down](index-took-down-a-new-partitions-row.md) and [stopped running jobs](a-new-partitions-takedown-stopped-a-job.md). Both take plain use, and this bug takes an odd sequence.
+
+**Tests.** `test_a_row_stays_down_by_the_bytes_that_other_columns_gave_it` and the two after it in `tests/test_same_sample.py`. The last is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** The job kept its names by their real folders, so it no longer read beside the name that it was given.
 
-**Fix.** Takedowns are always read beside the given name too. They bind bytes, so another manifest's are safe to heed. Changes still keep to the job's own manifest.
+**Fix.** Takedowns are always read beside the given name too. They bind bytes there, and [their keys cast no doubt](another-folders-key-stopped-a-job.md). Changes still keep to the job's own manifest.
 
 **Test.** `test_a_running_job_heeds_a_takedown_through_its_link_after_that_has_moved_on` in `tests/test_side_files.py`.

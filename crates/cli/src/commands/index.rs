@@ -51,7 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     let (manifest, former) = publishing::index_at(&place, &corpus, &options)?;
     // A manifest is of use without its takedowns being read here, and a launch says what is wrong with them.
     if let Some(mut takedowns) = Takedowns::read(&place).ok().filter(|it| !it.is_empty()) {
-        if let Err(error) = takedowns.carry_over_to(&manifest, &corpus.location) {
+        if let Err(error) = takedowns.carry_over_to(&manifest) {
             logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
         }
         takedowns.mark_new_bytes(&manifest).with_context(|| {

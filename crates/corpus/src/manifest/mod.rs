@@ -8,7 +8,6 @@ mod mixed;
 mod parts;
 mod paths;
 mod read;
-mod rereading;
 mod sameness;
 mod scan;
 mod shared;

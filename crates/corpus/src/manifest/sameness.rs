@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use reshuffle_plan::{SampleId, grid::SampleSet};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
 use super::{
@@ -12,7 +12,7 @@ use super::{
     parts::{Span, key_under},
     read::{Manifest, batches_of_ids},
 };
-use crate::{CorpusError, file_kind::file_name, formats::Partitioning, source::File};
+use crate::{CorpusError, formats::Partitioning};
 
 /// What a manifest knows a sample by.
 #[derive(Clone, Copy)]
@@ -33,17 +33,14 @@ pub struct Traits<'a> {
 /// Where a staged sample was cut from.
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
-    /// The source's name, if the corpus is a mixture.
-    pub source: Option<&'a str>,
-    pub files: &'a Files,
-    pub file: &'a StagedFile,
+    file: &'a StagedFile,
     /// A hash of all that its bytes depend on besides the file, such as the types that other files have settled.
     reading: u64,
     /// A hash of the file's size, and of the sample's number or name there.
     pub place: u64,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub enum Likeness {
     Same,
     /// Nothing shows whether they are.
@@ -56,13 +53,8 @@ impl Traits<'_> {
         self.content.filter(|&it| it != self.stored).into_iter().chain([self.stored])
     }
 
-    /// Whether the two have one place in files of one size, and would have other bytes even if those were one file.
-    pub fn is_read_unlike(&self, other: &Traits) -> bool {
-        self.row.zip(other.row).is_some_and(|(a, b)| a.place == b.place && a.reading != b.reading)
-    }
-
     /// For two samples that share no hash.
-    pub fn likeness_by_row(&self, other: &Traits, unpaired: &Unpaired) -> Likeness {
+    pub fn likeness_by_row(&self, other: &Traits) -> Likeness {
         let Some((ours, theirs)) = self.row.zip(other.row).filter(|(a, b)| a.place == b.place) else {
             return Likeness::Other;
         };
@@ -70,9 +62,6 @@ impl Traits<'_> {
         if ours.reading != theirs.reading && may_be_one_path(&one.path, &another.path) {
             let is_unchanged = one.stamp == another.stamp && !one.stamp.version.is_empty();
             return if is_unchanged { Likeness::Same } else { Likeness::Unclear };
-        }
-        if ours.reading != theirs.reading && unpaired.has(one) && unpaired.has(another) {
-            return Likeness::Unclear;
         }
         // A file that was renamed has other stored bytes.
         let lacks_a_hash = self.content.and(other.content).is_none();
@@ -84,52 +73,6 @@ impl Traits<'_> {
 fn may_be_one_path(one: &[u8], other: &[u8]) -> bool {
     let parts = |path| <[u8]>::rsplit(path, |&it| it == b'/');
     parts(one).zip(parts(other)).all(|(a, b)| a == b)
-}
-
-/// The staged files that only one of two manifests has. Any two of them that have one size may be one that was renamed.
-#[derive(Default)]
-pub struct Unpaired<'a>(FxHashSet<(u64, &'a [u8])>);
-
-impl<'a> Unpaired<'a> {
-    pub fn between(one: &Samples<'a>, other: &Samples<'a>) -> Self {
-        // An added source is no version of the corpus, so a file that it lacks has not gone.
-        if [one, other].iter().any(|it| it.whole.0.source_name.get().is_some()) {
-            return Self::default();
-        }
-        let [one, other] = [one, other].map(|it| {
-            let files = it.spans.iter().flat_map(|it| it.1.values());
-            FxHashSet::from_iter(files.map(|(it, _)| (it.file.stamp.bytes, &it.file.path[..])))
-        });
-        let lacked = |own: &FxHashSet<(u64, &'a [u8])>, theirs: &FxHashSet<(u64, &'a [u8])>| {
-            let mut by_name = FxHashMap::<_, Vec<_>>::default();
-            for &(size, path) in theirs.difference(own) {
-                by_name.entry((size, file_name(path))).or_default().push(path);
-            }
-            Vec::from_iter(own.difference(theirs).copied().filter(|&(size, path)| {
-                !by_name
-                    .get(&(size, file_name(path)))
-                    .into_iter()
-                    .flatten()
-                    .any(|it| may_be_one_path(it, path))
-            }))
-        };
-        Self(lacked(&one, &other).into_iter().chain(lacked(&other, &one)).collect())
-    }
-
-    fn has(&self, file: &File) -> bool {
-        self.0.contains(&(file.stamp.bytes, &file.path[..]))
-    }
-}
-
-/// As [`Row::place`]. `name` is what follows the file's path in the sample's key.
-pub fn place_in(files: &Files, file: &StagedFile, name: &[u8]) -> u64 {
-    // Another window gives a number other tokens.
-    let window = files.selection.window.map_or(0, |it| u64::from(it.tokens.get()) << 40);
-    XxHash3_64::oneshot_with_seed(file.file.stamp.bytes ^ window, name)
-}
-
-pub fn start_of(hash: &[u8; 32]) -> u64 {
-    u64::from_le_bytes(hash.as_chunks().0[0])
 }
 
 /// The samples of a whole manifest.
@@ -202,7 +145,7 @@ impl<'a> Samples<'a> {
             Some(name) => XxHash3_64::oneshot(&key_under(name, &entry.key)),
             None => XxHash3_64::oneshot(&entry.key),
         };
-        let stored = start_of(&entry.hash);
+        let stored = u64::from_le_bytes(entry.hash.as_chunks().0[0]);
         let content = match (entry.uncompressed_size, entry.uncompressed_hash) {
             (None, _) => Some(stored),
             (_, Some(hash)) => Some(u64::from_le_bytes(hash)),
@@ -211,8 +154,13 @@ impl<'a> Samples<'a> {
         let row = entry.place.as_ref().and_then(|place| {
             let (path, name) = entry.key.split_at(place.path_bytes);
             let &(file, reading) = rows.get(path)?;
-            let Origin::Files(files) = span.manifest.origin() else { return None };
-            Some(Row { source: span.source, files, file, reading, place: place_in(files, file, name) })
+            // Another window gives a number other tokens.
+            let window = match span.manifest.origin() {
+                Origin::Files(files) => files.selection.window.map(|it| u64::from(it.tokens.get()) << 40),
+                _ => None,
+            };
+            let seed = file.file.stamp.bytes ^ window.unwrap_or(0);
+            Some(Row { file, reading, place: XxHash3_64::oneshot_with_seed(seed, name) })
         });
         Traits {
             id,

@@ -1,5 +1,5 @@
 //! A takedown binds bytes: in any manifest it has the samples with the bytes that were taken down, and the same
-//! rows of the same files, however those are named and read.
+//! rows of unchanged files, however those are read.
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use reshuffle_plan::{SampleId, grid::SampleSet};
@@ -8,10 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     read::Manifest,
-    rereading::likeness_by_reading,
-    sameness::{Likeness, Samples, Traits, Unpaired},
+    sameness::{Likeness, Samples, Traits},
 };
-use crate::{CorpusError, Location};
+use crate::CorpusError;
 
 const MARK_BYTES: usize = 16;
 
@@ -142,13 +141,11 @@ impl Takedown {
         self.manifest
     }
 
-    /// What the `whole` manifest has of each takedown. It may have been made before or after theirs. Given its
-    /// `corpus`, this reads the files whose rows nothing else settles.
+    /// What the `whole` manifest has of each takedown. It may have been made before or after theirs.
     pub fn find_all(
         takedowns: &[&Self],
         whole: &Manifest,
         open: OpenByDigest,
-        corpus: Option<&Location>,
     ) -> Result<Vec<TakenSamples>, CorpusError> {
         let all = Samples::of(whole);
         let mut found = vec![(Vec::new(), Vec::new(), Vec::new()); takedowns.len()];
@@ -164,7 +161,6 @@ impl Takedown {
             for it in &taken {
                 it.clues().for_each(|clue| by_clue.entry(clue).or_default().push(it));
             }
-            let unpaired = own_samples.as_ref().map(|own| Unpaired::between(own, &all)).unwrap_or_default();
             let mut doubtful = Vec::new();
             for sample in
                 all.matching(all.all_ids(), |it, _| clues_of(it).any(|it| by_clue.contains_key(&it)))?
@@ -176,14 +172,12 @@ impl Takedown {
                         found[it.takedown].0.push(sample.id);
                         continue;
                     }
-                    let by_row =
-                        it.traits.map_or(Likeness::Other, |it| it.likeness_by_row(&sample, &unpaired));
+                    let by_row = it.traits.map_or(Likeness::Other, |it| it.likeness_by_row(&sample));
                     if by_row != Likeness::Other || it.mark.has_the_key_of(&sample) {
                         doubtful.push((*it, sample, by_row));
                     }
                 }
             }
-            corpus.map_or(Ok(()), |corpus| settle_by_reading(corpus, &mut doubtful))?;
             // One whose bytes the takedown's own manifest has too is that other sample, such as a row that has moved up.
             let samples = Vec::from_iter(doubtful.iter().map(|it| it.1));
             let own = if own.is_none() && !samples.is_empty() { open(digest)? } else { own.clone() };
@@ -274,20 +268,6 @@ impl Takedown {
         };
         bytes.as_chunks().0.as_chunks().0.iter().map(mark).collect()
     }
-}
-
-/// Each sample comes with its likeness by row to the one that was taken down.
-fn settle_by_reading(
-    corpus: &Location,
-    doubtful: &mut [(&Taken, Traits, Likeness)],
-) -> Result<(), CorpusError> {
-    let open =
-        doubtful.iter_mut().filter(|it| it.2 == Likeness::Unclear).filter_map(|(taken, sample, by_row)| {
-            Some(((taken.traits.filter(|it| it.is_read_unlike(sample))?, *sample), by_row))
-        });
-    let (pairs, verdicts): (Vec<_>, Vec<_>) = open.unzip();
-    verdicts.into_iter().zip(likeness_by_reading(corpus, &pairs)?).for_each(|(old, new)| *old = new);
-    Ok(())
 }
 
 fn with_hashes_of<'a>(

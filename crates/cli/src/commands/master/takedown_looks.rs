@@ -98,8 +98,18 @@ impl Shared {
         if let Some((home, job)) = home.as_ref().zip(look.leaves.as_ref()) {
             let drops_of = |former: &Takedowns| self.drops(former, place.as_ref().unwrap_or(home), look);
             self.moving.check_nothing_stays(home, place.as_ref(), job, &drops, drops_of)?;
-            let place = place.as_ref().filter(|_| !self.moving.is_from_a_silent_place());
-            place.into_iter().try_for_each(|place| carry_the_highest_epoch(home, place, job))?;
+            if !self.moving.is_from_a_silent_place() {
+                let (own, place) = (&self.own_manifest[..], place.as_ref());
+                let left = self.moving.check_nothing_stays_behind_a_link(
+                    (home, own),
+                    place,
+                    job,
+                    &drops,
+                    drops_of,
+                )?;
+                let home = left.as_ref().unwrap_or(home);
+                place.into_iter().try_for_each(|place| carry_the_highest_epoch(home, place, job))?;
+            }
         }
         drops.take_in(of_namesakes.map(|it| it()).unwrap_or_default());
         Ok(drops)

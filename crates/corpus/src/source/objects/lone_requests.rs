@@ -97,7 +97,7 @@ impl LoneRequests<HttpClient> {
             *request.uri_mut() = unique;
             let second = self.0.execute(request).await?;
             // A server may take no queries.
-            if is_stored(&reply) || !matches!(second.status().as_u16(), 400 | 401 | 403) {
+            if is_stored(&reply) || !matches!(second.status().as_u16(), 400 | 401 | 403 | 405 | 501) {
                 reply = second;
             }
         }
