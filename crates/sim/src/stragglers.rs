@@ -104,8 +104,12 @@ pub struct Upsets {
     pub has_restarts: bool,
 }
 
-/// Returns the bytes of packets from that step to two releases later.
-pub fn bytes_around_a_run_on(upsets: Upsets) -> Result<u64, String> {
+fn releases(count: usize) -> impl Fn(&World) -> bool {
+    move |world| world.judge.link.payload_by_release.len() >= count
+}
+
+/// A job with no fault, whose disks have room for a whole step ahead.
+fn job_after_its_first_step() -> Result<World, String> {
     let mut scenario =
         Scenario::plain(MemoryCorpus::new(vec![2000; 320], u32::MAX), 8, &mut Random::new(0, "run on"));
     (scenario.link.bits_per_second, scenario.fault_mix) = (Some(1_000_000), FaultMix::Random);
@@ -113,8 +117,32 @@ pub fn bytes_around_a_run_on(upsets: Upsets) -> Result<u64, String> {
     scenario.workers.iter_mut().for_each(|worker| worker.own_spare = Some(3.5));
     let mut world = World::new(scenario, 0, Trace::default());
     world.launcher.borrow_mut().restless = false;
-    let releases = |count| move |world: &World| world.judge.link.payload_by_release.len() >= count;
     ensure!(world.run_until(world.now + 60 * STEP, releases(2))?, "script: no step was released");
+    Ok(world)
+}
+
+/// A worker has its slice before its trainer asks, and turns ahead. Some of that slice goes bad, its hashes expire, and the
+/// master restarts. The worker must mend the slice before it tells the new master that it is ready.
+pub fn restart_the_master_over_old_hashes() -> Verdict {
+    let mut world = job_after_its_first_step()?;
+    world.pause(Host::Trainer(1, 0), world.now + 3 * STEP / 2);
+    world.run_for(STEP / 2)?;
+    world.network.cut(Host::Relay(0), Host::Worker(0), world.now + 9 * STEP);
+    world.run_for(3 * STEP)?;
+    ensure!(world.judge.link.run_on_bytes.0 > 50_000, "script: the link has not run on");
+    let disk = world.folders[1].disk.clone();
+    (0..24).for_each(|it| world.judge.damage(1, || disk.flip_byte(File::Data, 11_000 * it)));
+    ensure!(world.judge.check_ready_and_intact(1).is_err(), "script: the damage has missed the slice");
+    world.stop(Host::Master(0), STEP / 10, true);
+    world.run_for(5 * STEP)?;
+    world.judge.check_ready_and_intact(1)?;
+    ensure!(world.run_until(world.now + 60 * STEP, releases(4))?, "stuck: no epoch follows");
+    Ok(())
+}
+
+/// Returns the bytes of packets from the second step to two releases later.
+pub fn bytes_around_a_run_on(upsets: Upsets) -> Result<u64, String> {
+    let mut world = job_after_its_first_step()?;
     world.run_for(STEP / 2)?;
     if upsets.has_damage {
         let disk = world.folders[0].disk.clone();

@@ -8,7 +8,7 @@ use reshuffle_sim::{
     limits::upgrade_after_one_side_is_lost,
     long_waits::{PASS, read_on_after_a_wipe},
     races::{take_back_a_request_for_a_later_epoch, wipe_a_worker_beside_a_lost_founding},
-    stragglers::{Upsets, bytes_around_a_run_on},
+    stragglers::{Upsets, bytes_around_a_run_on, restart_the_master_over_old_hashes},
 };
 
 /// So many seeds are tried, from the test's own on, before the test asks for a new one.
@@ -48,6 +48,11 @@ fn after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought() {
 #[ignore = "a known issue"]
 fn a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender() {
     assert_eq!(reshuffle_sim::breach_in_other_courses(400_390_060_506, 0..20), None);
+}
+
+#[test]
+fn a_worker_that_is_ahead_is_not_ready_for_a_new_master_on_old_hashes() {
+    assert_eq!(restart_the_master_over_old_hashes(), Ok(()));
 }
 
 #[test]

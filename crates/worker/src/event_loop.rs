@@ -212,6 +212,8 @@ impl Worker {
         }
         self.needs.restart(now, None);
         self.run_on.forget_orders();
+        // It may direct this worker before any report is made, and has yet to hear that a slice is ready.
+        self.last_report.progress.iter_mut().for_each(|progress| progress.ready = None);
         self.checkpoint_sent = None;
         self.trainers.record_check.note_new_master();
         // Let the last master's stream arrive first, or this one would be asked to send it again.

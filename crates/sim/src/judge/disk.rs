@@ -180,6 +180,11 @@ impl DiskWatch {
         self.recovery().intact().iter().copied().collect()
     }
 
+    /// No flip is an excuse.
+    pub fn check_intact(&self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
+        self.check_durable_but_for(&Damage::default(), samples, claim)
+    }
+
     /// For a slice that is acknowledged: only flips since the last release are an excuse.
     pub fn check_read_back(&self, samples: impl Iterator<Item = SampleId>, claim: &str) -> Verdict {
         self.check_durable_but_for(&self.recent_damage, samples, claim)

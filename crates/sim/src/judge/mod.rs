@@ -282,6 +282,10 @@ impl Judge {
         self.workers[worker].disk.damage(harm);
     }
 
+    pub fn check_ready_and_intact(&self, worker: usize) -> Verdict {
+        self.workers[worker].check_ready_and_intact()
+    }
+
     pub fn disk_broke(&mut self, worker: usize) {
         self.forgetting.tamper_with(worker);
         self.workers[worker].disk.broke();

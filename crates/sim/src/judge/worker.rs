@@ -337,6 +337,12 @@ impl WorkerWatch {
         self.disk.check_budget()
     }
 
+    /// The worker says that its coming slice is ready, and none of that is damaged.
+    pub fn check_ready_and_intact(&self) -> Verdict {
+        ensure!(self.process.acknowledged, "script: the slice is not ready");
+        self.disk.check_intact(self.process.vouched_for(), "acknowledged")
+    }
+
     pub fn knows_a_release(&self) -> bool {
         self.process.release.is_some()
     }

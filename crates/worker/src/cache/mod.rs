@@ -184,6 +184,11 @@ impl SampleCache {
         self.is_whole() && self.pipeline.checks.allow_release()
     }
 
+    /// From when the present hashes of the coming slice would not all do for a new report that it is ready.
+    pub fn first_expiry(&self, now: Time) -> Option<Time> {
+        self.pipeline.checks.first_expiry(now)
+    }
+
     /// As [`Self::is_ready`], but the slice may have yet to be read back.
     pub fn is_whole(&self) -> bool {
         let is_complete = self.plan().is_complete() && self.store().drafts().next().is_none();

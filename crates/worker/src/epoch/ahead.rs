@@ -4,6 +4,7 @@
 //! slice are still the master's. Any other directive than the one that was foreseen takes a new plan.
 
 use reshuffle_marks::mark;
+use reshuffle_node::Time;
 use reshuffle_plan::{DiskPlan, Share, Stream};
 use reshuffle_wire::{control::Release, local::Lease};
 
@@ -30,6 +31,8 @@ pub(super) struct Ahead {
 pub struct ReadySlice {
     pub samples: u32,
     pub moved_bytes: u64,
+    /// See [`SampleCache::first_expiry`].
+    pub expires_at: Option<Time>,
 }
 
 impl EpochState {
@@ -89,6 +92,11 @@ impl EpochState {
         let ahead = self.ahead.as_ref()?;
         let is_settled = if ahead.has_turned { cache.has_no_doubts() } else { cache.is_ready() };
         Some((ahead.ready, is_settled && self.can_stay_ahead(cache)))
+    }
+
+    /// Whether the worker is ahead, and some hash of the goal's slice has since expired.
+    pub fn is_ahead_on_old_hashes(&self, now: Time) -> bool {
+        self.ahead.as_ref().and_then(|ahead| ahead.ready.expires_at).is_some_and(|at| now >= at)
     }
 
     /// Whether none of the goal's slice has been lost, and the disk will do for the next.

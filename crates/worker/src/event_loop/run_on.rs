@@ -81,9 +81,13 @@ impl Worker {
             return false;
         }
         // Only a report that asks vouches for fresh hashes.
+        let expires_at = self.storage.cache().and_then(|cache| cache.first_expiry(now));
         let has_turned = self.last_report.asking.is_some()
             && self.trainers_ask_for_the_goal()
-            && self.state.as_mut().is_some_and(|state| state.turn_ahead(ReadySlice { samples, moved_bytes }));
+            && self
+                .state
+                .as_mut()
+                .is_some_and(|state| state.turn_ahead(ReadySlice { samples, moved_bytes, expires_at }));
         if has_turned {
             mark!("a worker that was behind turns ahead", self.run_on.is_behind);
             mark!("a worker turns ahead to what it held under the last master", self.run_on.next.is_none());
@@ -103,7 +107,12 @@ impl Worker {
         }
         let is_asked_for = self.trainers_ask_for_the_goal();
         let (Some(state), Some(cache)) = (&mut self.state, self.storage.cache()) else { return };
-        if is_asked_for && state.can_stay_ahead(cache) && state.goal.is_none_or(|goal| !goal.yields_room) {
+        // To say anew that it is ready, as to a new master, takes fresh hashes. Only the goal's own plan makes those.
+        let has_said_ready = self.last_report.progress.is_some_and(|it| it.ready.is_some());
+        let must_read_back = state.goal.is_some() && !has_said_ready && state.is_ahead_on_old_hashes(now);
+        mark!("a worker that is ahead has to read its slice back again", must_read_back);
+        let has_room = state.goal.is_none_or(|goal| !goal.yields_room);
+        if is_asked_for && state.can_stay_ahead(cache) && has_room && !must_read_back {
             return;
         }
         state.turn_back();
@@ -170,7 +179,7 @@ impl Worker {
         state: &EpochState,
         cache: &SampleCache,
     ) -> Option<GoalProgress> {
-        let (ReadySlice { samples, moved_bytes }, is_ready) = state.slice_ahead_of_its_release(cache)?;
+        let (ReadySlice { samples, moved_bytes, .. }, is_ready) = state.slice_ahead_of_its_release(cache)?;
         Some(GoalProgress {
             goal: state.goal_to_report_on()?,
             segment_limit: SEGMENTS,

@@ -207,6 +207,15 @@ impl Checks {
             && self.leave_no_doubt()
     }
 
+    /// When the oldest hash of the slice expires, if it ever does.
+    pub fn first_expiry(&self, now: Time) -> Option<Time> {
+        let being_renewed = self.running.values().filter_map(|check| match *check {
+            Running::Slice { oldest_hash, .. } => Some(oldest_hash),
+            Running::SideInformation | Running::Afterwards => None,
+        });
+        self.trust.expiry_of(now, being_renewed.chain(self.slice.oldest()).min()?)
+    }
+
     /// Whether all of the slice has passed its hash in this process, however long ago, and none is suspected.
     pub fn have_verified_the_slice(&self) -> bool {
         if self.is_verifying { self.allow_release() } else { self.leave_no_doubt() }

@@ -67,6 +67,12 @@ impl Rounds {
         self.begun.drain(..self.begun.len() - 1);
     }
 
+    /// No hash of this round or a later one is older.
+    pub fn age_of(&self, round: Round) -> Duration {
+        let later = self.begun.partition_point(|&(_, begun)| begun <= round);
+        later.checked_sub(1).map_or(Duration::MAX, |nth| self.clock - self.begun[nth].0)
+    }
+
     /// The first round whose hashes are all younger than `age`. It may be the one that has yet to begin.
     pub fn first_younger_than(&self, age: Duration) -> Round {
         let old = self.begun.partition_point(|&(at, _)| at.saturating_add(age) <= self.clock);

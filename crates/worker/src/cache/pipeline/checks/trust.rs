@@ -100,6 +100,12 @@ impl Trust {
         self.first_round_within(self.lasts)
     }
 
+    /// When hashes of this round would expire if trainers were waiting. Those from after their request never do.
+    pub fn expiry_of(&self, now: Time, round: Round) -> Option<Time> {
+        let ages = self.asked_in.is_none_or(|asked_in| round < asked_in);
+        ages.then(|| now.saturating_add(self.lasts.saturating_sub(self.rounds.age_of(round))))
+    }
+
     pub fn due(&self, now: Time, plan: &DiskPlan) -> Due {
         if self.is_ahead {
             return Due::Nothing;
