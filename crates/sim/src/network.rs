@@ -134,10 +134,11 @@ impl Network {
         lane.closing = false;
     }
 
-    /// The next packet takes so much longer, after those before it.
-    pub fn slow_down(&mut self, now: Time, to: End, by: Duration) {
+    /// The next packet takes so much longer, after those before it. Returns when it will arrive.
+    pub fn slow_down(&mut self, now: Time, to: End, by: Duration) -> Time {
         let lane = self.lane(to);
         lane.clear_at = lane.clear_at.max(now) + by;
+        lane.clear_at
     }
 
     pub fn stall(&mut self, to: End, until: Time) {

@@ -163,7 +163,7 @@ pub fn bytes_around_a_run_on(upsets: Upsets) -> Result<u64, String> {
 
 impl World {
     /// Between two releases, about one worker in five takes two to three steps' time for what a step brings it.
-    /// In a job with faults that ends with those.
+    /// In a job with faults that is one of them, which lasts until the last slowed packet has come.
     pub fn delay_a_straggler(&mut self, from: End, bytes: usize) {
         let Scenario { has_stragglers: true, members, relays, ref spec, .. } = self.scenario else { return };
         let (Host::Relay(_), Host::Worker(worker)) = (from.host, from.peer) else { return };
@@ -172,7 +172,10 @@ impl World {
         if !self.scenario.has_one_slow_disk && self.releases() > 0 && !is_over && random.one_in(5) {
             let intake_bytes = (spec.sizes.bytes() + 100 * spec.sizes.samples()) / (members * relays) as u64;
             let takes = STEP.mul_f64(random.pick(&[2.0, 3.0]) * bytes as f64 / intake_bytes as f64);
-            self.network.slow_down(self.now, from.other(), takes);
+            let arrives_at = self.network.slow_down(self.now, from.other(), takes);
+            if self.scenario.fault_mix != FaultMix::None {
+                self.injection.repaired_at = self.injection.repaired_at.max(arrives_at);
+            }
         }
     }
 

@@ -51,6 +51,20 @@ fn a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn bursts_that_are_taken_back_from_a_relay_count_as_link_bytes() {
+    let breach = |job| reshuffle_sim::breach_in_other_courses(job, job..job + 20);
+    assert_eq!([127_062_700_300, 427_062_700_151].map(breach), [None, None]);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_read_that_has_waited_for_its_round_is_left_to_the_stream() {
+    let job = 627_061_700_097;
+    assert_eq!(reshuffle_sim::breach_in_other_courses(job, job..job + 20), None);
+}
+
+#[test]
 fn a_worker_that_is_ahead_is_not_ready_for_a_new_master_on_old_hashes() {
     assert_eq!(restart_the_master_over_old_hashes(), Ok(()));
 }
@@ -213,6 +227,10 @@ situations! {
         14_210_000_766, "a master takes a record that was shown to another";
     a_proposal_gives_way_to_a_committed_record_that_it_passes_over:
         13_000_000_497, "a forgotten proposal gives way";
+    an_early_start_that_lacks_only_its_repeats_is_not_followed_by_another_pass:
+        202_061_700_048,
+        "only the master crashes",
+        "an early start goes on to its repeats though trainers have moved on";
     an_operator_whose_change_of_members_was_overtaken_asks_again:
         8_000_000_000, "a change of members is overtaken";
 }

@@ -125,11 +125,19 @@ impl Director {
         let held: u64 = progress.iter().map(|it| u64::from(it.held_samples)).sum();
         let wanted: u64 = progress.iter().map(|it| u64::from(it.slice_samples)).sum();
         let is_last_leg = goal.is_some() && self.next_leg().is_none();
-        let missing_share = if is_last_leg { 1.0 - held as f64 / wanted.max(1) as f64 } else { 1.0 };
+        let missing_of_the_leg = 1.0 - held as f64 / wanted.max(1) as f64;
+        let missing_share = if is_last_leg { missing_of_the_leg } else { 1.0 };
+        // Between peers the legs after the first cost the senders nothing, where a new beginning costs them a pass.
+        let only_repeats_remain =
+            self.log.link.peers.is_some() && !is_last_leg && missing_of_the_leg <= NEARLY_WHOLE;
 
         let asks = || self.members().map(|(_, slot)| self.requested(slot));
-        let serves_the_next = (missing_share <= NEARLY_WHOLE || self.has_rounds())
+        let serves_the_next = (missing_share <= NEARLY_WHOLE || only_repeats_remain || self.has_rounds())
             && asks().any(|ask| ask == release.epoch.checked_add(1).map(Portion::from));
+        mark!(
+            "an early start goes on to its repeats though trainers have moved on",
+            serves_the_next && only_repeats_remain && !self.has_rounds() && asks().all(|ask| ask.is_some())
+        );
         // Only senders could make up for an exchange that was cut short.
         let is_worth_finishing = serves_the_next
             || (is_last_leg && self.goal().is_some_and(|goal| goal.stream == Stream::Exchange));
