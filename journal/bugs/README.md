@@ -467,6 +467,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [One epoch was handed out under two memberships](workers/one-epoch-two-memberships.md)
 - [Rot before a release](workers/rot-before-a-release.md)
 - [A worker turned ahead while its file was over the budget](workers/a-worker-turned-ahead-over-its-budget.md)
+- [A worker that was ahead vouched for its slice by old hashes](workers/a-worker-that-was-ahead-vouched-by-old-hashes.md)
 - [Room that was not reserved](workers/room-that-was-not-reserved.md)
 - [One bad sector](workers/one-bad-sector.md)
 - [A failing disk over its budget](workers/a-failing-disk-over-its-budget.md)
@@ -524,6 +525,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [A sender whose bursts waited was taken for dead](transports/a-waiting-sender-was-taken-for-dead.md)
+- [An early start that lacked only its repeats cost another pass](transports/an-early-start-that-lacked-only-its-repeats.md)
 - [Many reads of repeats took the link](transports/many-reads-of-repeats-took-the-link.md)
 
 ## Bytes and forecasts
@@ -620,3 +622,4 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A test measured a release's write with empty figures](tests/a-test-measured-empty-figures.md)
 - [A test of a slow disk was too quick under load](tests/a-test-of-a-slow-disk-was-too-quick.md)
 - [Tests that failed by chance](tests/tests-that-failed-by-chance.md)
+- [A simulated slow port outlasted the faults](tests/a-slow-port-outlasted-the-faults.md)

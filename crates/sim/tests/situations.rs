@@ -65,6 +65,13 @@ fn a_read_that_has_waited_for_its_round_is_left_to_the_stream() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_sender_that_has_all_of_a_pass_gets_the_whole_cap() {
+    let breach = |job| reshuffle_sim::breach_in_other_courses(job, job..job + 20);
+    assert_eq!([30_062_700_032, 30_062_700_155].map(breach), [None, None]);
+}
+
+#[test]
 fn a_worker_that_is_ahead_is_not_ready_for_a_new_master_on_old_hashes() {
     assert_eq!(restart_the_master_over_old_hashes(), Ok(()));
 }
