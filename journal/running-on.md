@@ -88,6 +88,10 @@ Its jobs from 27000000000 on have slow ports, and spend much of their time runni
 I found one more by reading. **After a restart, the plan for the goal freed what had come ahead,** whose side information was gone: 66% more bytes in two epochs of a script.
 A disk that has all of the goal's slice now keeps all else until the release. That does not hold once the job has dropped samples, since only a plan's freeing erases their XORs.
 
+A later sweep of the merged code ran 47,500 fresh seeds of all kinds, and 15 failed. One was [the simulation's own bug](bugs/tests/a-slow-port-outlasted-the-faults.md), and one [an older bug](bugs/transports/an-early-start-that-lacked-only-its-repeats.md).
+Nine show three [open costs](open-bugs.md). The other four have both rounds and slow ports, which the judges of a job with no fault do not allow for. In three, a fetch that was under way as an epoch ended counted towards the next, and the totals were right.
+In one, reads were fetched while the next round waited for a slow port, which cost 7% of an epoch. Those judges were left as they are.
+
 ## On separate machines
 
 With 30 workers and slices of 6 GB, the head start was 3.4 s, or 19% of a stream. [That entry](the-main-job-with-slow-machines.md) has the runs. Where hosts stalled disks for 10 to 30 s, they showed three things.
