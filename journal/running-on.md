@@ -90,7 +90,7 @@ A disk that has all of the goal's slice now keeps all else until the release. Th
 
 A later sweep of the merged code ran 47,500 fresh seeds of all kinds, and 15 failed. One was [the simulation's own bug](bugs/tests/a-slow-port-outlasted-the-faults.md), and one [an older bug](bugs/transports/an-early-start-that-lacked-only-its-repeats.md).
 Nine show three [open costs](open-bugs.md). The other four have both rounds and slow ports, which the judges of a job with no fault do not allow for. In three, a fetch that was under way as an epoch ended counted towards the next, and the totals were right.
-In one, reads were fetched while the next round waited for a slow port, which cost 7% of an epoch. Those judges were left as they are.
+In one, reads were fetched while a round stood still, probably for a slow port, which cost 7% of an epoch. Those judges were left as they are.
 
 ## On separate machines
 
