@@ -8,7 +8,7 @@ use reshuffle_sim::{
     limits::upgrade_after_one_side_is_lost,
     long_waits::{PASS, read_on_after_a_wipe},
     races::{take_back_a_request_for_a_later_epoch, wipe_a_worker_beside_a_lost_founding},
-    stragglers::{Upsets, bytes_around_a_run_on},
+    stragglers::{Upsets, bytes_around_a_run_on, restart_the_master_over_old_hashes},
 };
 
 /// So many seeds are tried, from the test's own on, before the test asks for a new one.
@@ -48,6 +48,32 @@ fn after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought() {
 #[ignore = "a known issue"]
 fn a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender() {
     assert_eq!(reshuffle_sim::breach_in_other_courses(400_390_060_506, 0..20), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn bursts_that_are_taken_back_from_a_relay_count_as_link_bytes() {
+    let breach = |job| reshuffle_sim::breach_in_other_courses(job, job..job + 20);
+    assert_eq!([127_062_700_300, 427_062_700_151].map(breach), [None, None]);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_read_that_has_waited_for_its_round_is_left_to_the_stream() {
+    let job = 627_061_700_097;
+    assert_eq!(reshuffle_sim::breach_in_other_courses(job, job..job + 20), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_sender_that_has_all_of_a_pass_gets_the_whole_cap() {
+    let breach = |job| reshuffle_sim::breach_in_other_courses(job, job..job + 20);
+    assert_eq!([30_062_700_032, 30_062_700_155].map(breach), [None, None]);
+}
+
+#[test]
+fn a_worker_that_is_ahead_is_not_ready_for_a_new_master_on_old_hashes() {
+    assert_eq!(restart_the_master_over_old_hashes(), Ok(()));
 }
 
 #[test]
@@ -208,6 +234,10 @@ situations! {
         14_210_000_766, "a master takes a record that was shown to another";
     a_proposal_gives_way_to_a_committed_record_that_it_passes_over:
         13_000_000_497, "a forgotten proposal gives way";
+    an_early_start_that_lacks_only_its_repeats_is_not_followed_by_another_pass:
+        202_061_700_048,
+        "only the master crashes",
+        "an early start goes on to its repeats though trainers have moved on";
     an_operator_whose_change_of_members_was_overtaken_asks_again:
         8_000_000_000, "a change of members is overtaken";
 }
