@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from random import Random
 
-from cluster import output_of, run_reshuffle, wait_until
+from cluster import output_of, run_reshuffle
 from web_store import serving
 
 from .judge import Judge
@@ -88,12 +88,11 @@ class Life:
             print("epoch", epoch)
             self.samples = sorted(launch.read(epoch))
             self.judge.check(epoch, [sample for _, sample in self.samples])
-            wait_until(self.has_noted_all_epochs, "the highest epoch is noted")
+            assert self.has_noted_all_epochs(), "a release came before its note"
             self.change(launch)
             epoch = max(0, epoch + self.random.choice([1, 1, -2])) or epoch + 1
 
     def has_noted_all_epochs(self) -> bool:
-        """No release waits for the note, and a launch that ends before it is written leaves a gap."""
         names = ["job.reached-" + 16 * "?" + ending for ending in ["", "-away"]]
         notes = [it.read_text() for name in names for it in (self.folder / "kept").glob(name)]
         return any(int(it or 0) > max(self.judge.released) for it in notes)
