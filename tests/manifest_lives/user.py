@@ -244,7 +244,8 @@ class User:
             variables = self.variables("job", disks.hosts[0]) | {"RESHUFFLE_CORPUS": None}
             is_promised, failures = self.is_promised(line, disks), len(self.store.failures)
             launch = self.running[line.job] = Launch(self.site, job, line, disks, flags, variables)
-            ids = launch.read(PATIENCE_S / 2 if is_promised else LAUNCH_WAIT_S)
+            # If a new job were stopped before its first slice, nothing would tell which job the disks have.
+            ids = launch.read(PATIENCE_S / 2 if is_promised or line.is_new_job else LAUNCH_WAIT_S)
             if ids is None and not launch.has_ended() and "for up to 30 s" in launch.said():
                 ids = launch.read(PATIENCE_S / 2)
             typed = f"reshuffle run --dir {','.join(disks.hosts)} {' '.join(flags)}"

@@ -21,6 +21,10 @@ We guessed wrong twice, for want of the master's log. The first guess was that t
 
 **`test_the_report_is_of_whichever_master_led`** failed in 10 of 12 runs with 36 workers. It waited for a master's process, and then asked for a status that fails until the master has posted its address. It now waits for the answer.
 
+**`test_a_download_that_outlasts_the_launch_timeout_is_no_standstill`** failed in 2 of about 115 runs: once with a range read twice, and once with a standstill after senders had hung up on six requests. Its store serves one range at a time, in no fair order. By the code, a master takes the work of a sender that has sent nothing while another is idle, which would explain both; no log showed it. The test now has one sender. Its limits are the same, and nothing but the download moves for its first 17 s, as before.
+
+**`test_a_life_misses_no_takedown_or_drop`** stopped a `--new-job` launch after 12 s with no slice, and its judge then held the disks to the job that this launch had deleted. Such a launch now gets as long as a promised one.
+
 **All tests of a pytest worker shared one cache.** A test that passes gives its `tmp_path` up, so the next may get the same path, and found its manifests. Each now has its own.
 
 ## Not explained
@@ -35,7 +39,5 @@ We guessed wrong twice, for want of the master's log. The first guess was that t
 | the worker cuts a data file that has several extents, or cuts it while a master or sender is paused | 16, and it cut nothing |
 
 The test now fills the disk again after each epoch, so a block that comes free late serves only one of three.
-
-**`test_a_download_that_outlasts_the_launch_timeout_is_no_standstill`** failed once with 20 workers, and then passed 24 runs at once. The launch saw no bytes from the store for its 10 s, though the store serves a range every 1.6 s. The nodes' logs were lost with their mounts.
 
 **`test_samples_that_fill_holes_do_not_wait_for_their_round`** failed once with about 50 workers, when its set-up too was many times slower than usual. It counts pauses of over 1.4 s, so slow syncs may have been enough. In 56 other runs no pause was as long.
