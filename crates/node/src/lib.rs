@@ -17,7 +17,7 @@ mod vitals;
 pub mod window_estimator;
 
 pub use machine::{
-    Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outbox, Prepare, Prepared, Time,
+    Action, Exit, Identity, LinkId, Machine, MulticastSocket, Outbox, Prepare, Prepared, Suspect, Time,
 };
 pub use memory::Memory;
 pub use reshuffle_wire::cadence::HEARTBEAT;

@@ -106,10 +106,10 @@ pub enum Action {
     /// The master on this link has welcomed the node. By default, workers are reached the way that it is.
     Follow(LinkId),
     /// Links to a live peer keep stalling. Unless the master's did too, those that are opened from now on keep to
-    /// packets that any Ethernet carries, both ways.
-    TrySmallPackets,
-    /// From now on, links that are dialled to this address keep to such packets.
-    UseSmallPacketsWith(String),
+    /// packets that any Ethernet carries, both ways, for as long as large ones do not get through to that peer and back.
+    TrySmallPackets(Suspect),
+    /// Likewise, but only for links that are dialled to that peer.
+    UseSmallPacketsWith(Suspect),
     /// Listens for workers, unless the node does already. The link brings one
     /// [`Listening`](reshuffle_wire::peer::Listening), and another whenever the node's address has changed.
     Listen(LinkId),
@@ -126,6 +126,13 @@ pub enum Action {
         batch: u64,
         bursts: Vec<(Ipv4Addr, UnsealedBurst)>,
     },
+}
+
+/// A peer on the way to which some port may drop large packets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Suspect {
+    pub address: String,
+    pub peer: Role,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -224,7 +224,8 @@ impl<S: Default> RelayLinks<S> {
         }
         for relay in &mut self.relays {
             if mem::take(&mut relay.keeps_stalling) {
-                out.actions.push(Action::TrySmallPackets);
+                let (address, peer) = (relay.listed.address.clone(), self.peer);
+                out.actions.push(Action::TrySmallPackets(crate::Suspect { address, peer }));
             }
             match &mut relay.connection {
                 Connection::Down { dial_at } if now >= *dial_at => {
@@ -386,7 +387,7 @@ mod tests {
             now += REDIAL_AFTER;
         }
         links.poll(now, out, |_| ToRelay::Ping, |_| true);
-        out.actions.contains(&Action::TrySmallPackets)
+        out.actions.iter().any(|it| matches!(it, Action::TrySmallPackets(_)))
     }
 
     #[test]

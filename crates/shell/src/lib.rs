@@ -19,6 +19,7 @@ pub mod multicast;
 mod network;
 pub mod operator;
 mod outgoing;
+mod packet_sizes;
 mod porter;
 mod reader;
 mod resolver;

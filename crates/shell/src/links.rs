@@ -74,6 +74,12 @@ impl Links {
         self.connections.contains_key(&link)
     }
 
+    /// Whether the other machine has taken the connection, whatever its process does.
+    pub fn is_connected(&self, link: LinkId) -> bool {
+        let stream = self.connections.get(&link).and_then(|connection| connection.stream.as_ref());
+        stream.is_some_and(|stream| socket2::SockRef::from(&stream.as_fd()).peer_addr().is_ok())
+    }
+
     pub fn is_from_peer(&self, link: LinkId) -> bool {
         self.connections.get(&link).is_some_and(|connection| connection.is_from_peer)
     }

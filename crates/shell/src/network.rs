@@ -12,7 +12,7 @@ use std::{
 };
 
 use mio::{Events, Interest, Poll, Token, Waker, unix::SourceFd};
-use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, MulticastSocket, Outbox, Time};
+use reshuffle_node::{Action, Exit, LinkId, Machine, Memory, MulticastSocket, Outbox, Suspect, Time};
 use reshuffle_sender::Outlet;
 use reshuffle_wire::{
     access::Role,
@@ -27,6 +27,7 @@ use crate::{
     lanes::Lanes,
     links::Links,
     multicast::{Interface, MulticastLink, MulticastOutlet},
+    packet_sizes::{PacketSizes, is_probe_message, probe_message},
     reader::Message,
     resolver::{Dial, Resolver},
     security::{Security, SecurityError, refusal},
@@ -84,8 +85,9 @@ pub struct Network {
     master_host: Option<IpAddr>,
     /// The link to that master, and when it was welcomed.
     followed: Option<(LinkId, Time)>,
-    uses_small_packets: bool,
-    uses_small_packets_with: BTreeSet<String>,
+    packet_sizes: PacketSizes,
+    /// The links to relays and senders that have small packets only since all have. Links between workers end by themselves.
+    lasting_small_links: Vec<LinkId>,
     gathers_messages: bool,
     out: Outbox,
     /// The same moment by the monotonic clock and as Unix time.
@@ -128,8 +130,8 @@ impl Network {
             interface_options: InterfaceOptions::default(),
             master_host: None,
             followed: None,
-            uses_small_packets: false,
-            uses_small_packets_with: BTreeSet::new(),
+            packet_sizes: PacketSizes::default(),
+            lasting_small_links: Vec::new(),
             gathers_messages: false,
             out: Outbox::default(),
             started: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
@@ -233,6 +235,7 @@ impl Network {
                 Ok(next_poll_at) => poll_machine_at = next_poll_at,
                 Err(exit) => {
                     self.links.close_all();
+                    self.packet_sizes.forget_probes();
                     self.inspector.set_running(false);
                     return Ok(exit);
                 }
@@ -360,6 +363,7 @@ impl Network {
                 );
             }
             self.follow_new_interface(machine, now);
+            self.tend_probes(now);
         }
         for (link, listening) in std::mem::take(&mut self.listening) {
             machine.receive(now, link, message::encode(&listening).slice(LENGTH_BYTES..), &mut self.out);
@@ -392,6 +396,13 @@ impl Network {
         self.deliver_datagrams(machine, now)?;
 
         while let Some((link, error)) = self.links.pop_broken() {
+            if self.packet_sizes.is_probe(link) {
+                use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
+                let has_connected =
+                    !matches!(error.kind(), ConnectionRefused | HostUnreachable | NetworkUnreachable);
+                self.end_probe(now, link, has_connected);
+                continue;
+            }
             self.report_failure(now, link, &error)?;
             machine.closed(now, link, &mut self.out);
         }
@@ -420,6 +431,14 @@ impl Network {
                 return self.carry_out(now);
             }
         };
+        if self.packet_sizes.is_probe(link) {
+            self.end_probe(now, link, !is_probe_message(&body));
+            return Ok(());
+        }
+        if is_probe_message(&body) {
+            self.traffic.sent_bytes += self.links.send(now, link, probe_message()) as u64;
+            return Ok(());
+        }
         match self.security.check(self.links.caller(link), &body) {
             Ok(()) if self.links.is_from_peer(link) => {
                 machine.receive_from_peer(now, link, body.share(), &mut self.out)
@@ -463,8 +482,8 @@ impl Network {
     fn listen_for_workers_at(&mut self, host: IpAddr) -> io::Result<SocketAddr> {
         let wanted = SocketAddr::from((host, self.interface_options.port_for_workers));
         let (mut listener, address) = Listener::tcp(&wanted.to_string(), &self.security)?;
-        if self.uses_small_packets {
-            listener.keep_to(CONNECTION_MTU)?;
+        if self.packet_sizes.are_all_small() {
+            listener.keep_to(Some(CONNECTION_MTU))?;
         }
         self.poll.registry().register(listener.source(), LISTENER_FOR_WORKERS, Interest::READABLE)?;
         self.listener_for_workers = Some((listener, address));
@@ -549,17 +568,48 @@ impl Network {
     }
 
     /// The master's link has small packets, so if that has held, the node was not simply cut off.
-    fn try_small_packets(&mut self, now: Time) {
+    fn try_small_packets(&mut self, now: Time, suspect: Suspect) {
         let has_held = |(link, since)| self.links.is_open(link) && now >= since + NETWORK_IS_BACK_AFTER;
-        if !self.uses_small_packets && self.followed.is_some_and(has_held) {
+        if self.multicast.is_some() || !self.followed.is_some_and(has_held) {
+            return;
+        }
+        if !self.packet_sizes.are_all_small() {
             tracing::warn!(
                 "links keep stalling; using packets of {CONNECTION_MTU} bytes, in case a switch drops larger"
             );
-            self.uses_small_packets = true;
-            if let Some((listener, _)) = &self.listener_for_workers
-                && let Err(error) = listener.keep_to(CONNECTION_MTU)
-            {
-                tracing::warn!(%error, "workers that dial this node will still use large packets");
+            self.keep_callers_to(Some(CONNECTION_MTU));
+        }
+        self.packet_sizes.suspect(suspect, true);
+    }
+
+    fn keep_callers_to(&self, mtu: Option<u16>) {
+        if let Some((listener, _)) = &self.listener_for_workers
+            && let Err(error) = listener.keep_to(mtu)
+        {
+            tracing::warn!(%error, "cannot change the size of packets for workers that dial this node");
+        }
+    }
+
+    fn tend_probes(&mut self, now: Time) {
+        for (link, is_borne_out) in self.packet_sizes.overdue_probes(now, |it| self.links.is_connected(it)) {
+            self.end_probe(now, link, is_borne_out);
+        }
+        for (link, Suspect { address, peer }) in self.packet_sizes.begin_probes(now, || self.out.new_link()) {
+            self.dial(now, Dial { link, address, peer });
+            self.traffic.sent_bytes += self.links.send(now, link, probe_message()) as u64;
+        }
+    }
+
+    /// A connection keeps its size of packets, so the machine must dial again those that would stay small for good.
+    fn end_probe(&mut self, now: Time, link: LinkId, is_borne_out: bool) {
+        let were_all_small = self.packet_sizes.are_all_small();
+        self.links.close(now, link);
+        self.packet_sizes.end_probe(link, is_borne_out);
+        if were_all_small && !self.packet_sizes.are_all_small() {
+            tracing::info!("using large packets again, since they are not why links stalled");
+            self.keep_callers_to(None);
+            for link in self.lasting_small_links.drain(..) {
+                self.links.fail(link, io::Error::other("its packets need no longer be small"));
             }
         }
     }
@@ -610,8 +660,8 @@ impl Network {
                     self.master_host = self.links.host(link).or(self.master_host);
                     self.followed = Some((link, now));
                 }
-                Action::TrySmallPackets => self.try_small_packets(now),
-                Action::UseSmallPacketsWith(address) => _ = self.uses_small_packets_with.insert(address),
+                Action::TrySmallPackets(suspect) => self.try_small_packets(now, suspect),
+                Action::UseSmallPacketsWith(suspect) => self.packet_sizes.suspect(suspect, false),
                 Action::Listen(link) => self.answer_listen(link),
                 Action::OpenMulticast { link, socket } => {
                     let opened = self.open_multicast(link, socket.clone());
@@ -647,11 +697,14 @@ impl Network {
 
     fn connect(&mut self, dial: &Dial, address: io::Result<SocketAddr>) {
         // Only a master can say whether the job multicasts, and its link carries little.
-        let is_small = dial.peer == Role::Master
-            || self.multicast.is_some()
-            || self.uses_small_packets
-            || self.uses_small_packets_with.contains(&dial.address);
-        let mtu = is_small.then_some(CONNECTION_MTU);
+        let is_always_small = dial.peer == Role::Master || self.multicast.is_some();
+        let is_suspect = !is_always_small && self.packet_sizes.are_small_with(&dial.address);
+        let is_probe = self.packet_sizes.is_probe(dial.link);
+        if is_suspect && !is_probe && dial.peer != Role::Worker {
+            self.lasting_small_links.retain(|&link| self.links.is_open(link));
+            self.lasting_small_links.push(dial.link);
+        }
+        let mtu = ((is_always_small || is_suspect) && !is_probe).then_some(CONNECTION_MTU);
         let connected = address.and_then(|address| {
             let stream = socket::connect(dial, address, mtu, &self.security)?;
             Ok((address.ip(), self.register(dial.link, stream)?))

@@ -46,10 +46,11 @@ impl Listener {
         UnixListener::bind(folder.entry(name)).map(Self::Unix)
     }
 
-    /// Neither end of a link that is accepted from now on will send a larger packet.
-    pub fn keep_to(&self, mtu: u16) -> io::Result<()> {
+    /// Neither end of a link that is accepted from now on will send a packet beyond `mtu`, if there is one.
+    pub fn keep_to(&self, mtu: Option<u16>) -> io::Result<()> {
+        let segment_bytes = mtu.map_or(0, |mtu| mtu - IP_TCP_HEADER_BYTES);
         match self {
-            Self::Tcp(listener) => SockRef::from(listener).set_tcp_mss((mtu - IP_TCP_HEADER_BYTES).into()),
+            Self::Tcp(listener) => SockRef::from(listener).set_tcp_mss(segment_bytes.into()),
             Self::Unix(_) => Ok(()),
         }
     }

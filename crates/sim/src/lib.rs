@@ -34,6 +34,7 @@ mod ledger;
 pub mod limits;
 mod lists;
 pub mod long_waits;
+pub mod lost_rack;
 mod masters;
 mod mixes;
 mod network;

@@ -342,7 +342,7 @@ impl World {
                 Action::Dial { link, address, .. } => self.dial(host, link, &address),
                 Action::Send { link, head, tail } => self.send(host, link, head, &tail)?,
                 Action::Attach { link, list } => self.attach(host, link, list),
-                Action::Follow(_) | Action::TrySmallPackets | Action::UseSmallPacketsWith(_) => {}
+                Action::Follow(_) | Action::TrySmallPackets(_) | Action::UseSmallPacketsWith(_) => {}
                 Action::Listen(link) => {
                     let body = message::encode(&Listening(Ok(host.to_string()))).slice(LENGTH_BYTES..);
                     self.processes.entry(host).and_modify(|it| it.listening = Some((link, body)));

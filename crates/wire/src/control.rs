@@ -571,6 +571,9 @@ pub enum Order {
 
     /// To a worker: the names and addresses of other workers, where those are new to this link.
     Peers(Vec<(String, String)>),
+    /// To a worker: the workers that the master no longer hears, each with for how long. That holds until `Peers` names
+    /// them again, or the link ends.
+    SilentPeers(Vec<(String, Duration)>),
     /// To a worker: the exchange for this goal has stalled for want of room, so what it keeps for others may go.
     StopOwing { goal: GoalId },
     /// To a worker whose trainer waits for one of these segments: they have crossed the link.

@@ -71,7 +71,8 @@ pub enum FromPeer {
     /// The message's tail is plain [blocks](crate::block) of these lengths and with these vouchers. Samples that
     /// the owner lacks are left out.
     Blocks(#[serde(deserialize_with = "at_most::<_, _, MAX_REQUEST_SAMPLES>")] Vec<(u32, Voucher)>),
-    /// The owner sends all that the job's cap allows, so what one caller gets says nothing of its speed.
+    /// The owner sends all that the job's cap allows, so what one caller gets says nothing of its speed. It says so behind an
+    /// answer, and twice a second to a caller whose request waits for the cap.
     AtItsCap,
 }
 

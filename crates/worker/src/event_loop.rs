@@ -193,6 +193,7 @@ impl Worker {
             }
             Order::SendersAreBusy => self.trainers.rounds.expect_progress(now),
             Order::Peers(addresses) => self.receiver.peers.learn_addresses(addresses),
+            Order::SilentPeers(silences) => self.receiver.peers.learn_silences(now, silences),
             Order::StopOwing { goal } if self.goal_id() == Some(goal) => {
                 if let Some(cache) = self.storage.cache_mut() {
                     cache.policy.plan.stop_owing();

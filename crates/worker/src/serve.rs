@@ -32,6 +32,8 @@ pub(super) const IDLE_CALLER_STAYS: Duration = ms(10_000);
 /// An owner is at its cap once its pacer has had no longer gap than the first for as long as the second.
 const LONGEST_GAP: Duration = ms(20);
 const AT_ITS_CAP_AFTER: Duration = ms(200);
+/// One large block can take the cap for longer than a caller waits for a silent owner. So those that wait for it are told so often.
+const SAY_AT_ITS_CAP_EVERY: Duration = ms(500);
 /// Only a caller on a fast link keeps so many requests open. One task answers them all, so that its thread need not wait for
 /// the loop in between. Other callers take turns by the request.
 const ANSWERED_TOGETHER_FROM: usize = 3;
@@ -62,6 +64,14 @@ struct Caller {
     reading_bytes: Option<u64>,
     /// When it last began a request, or was answered. Whoever has waited longest is served first.
     active_at: Time,
+    /// When it was last told that its request waits for the cap.
+    reassured_at: Time,
+}
+
+impl Caller {
+    fn awaits_its_turn(&self) -> bool {
+        self.reading_bytes.is_none() && !self.requests.is_empty()
+    }
 }
 
 impl PeerServer {
@@ -126,10 +136,10 @@ impl PeerServer {
             out.send(link, &FromPeer::Busy);
             return out.close(link);
         }
-        let requests = VecDeque::new();
+        let (requests, active_at, reassured_at) = (VecDeque::new(), now, now);
         self.callers.insert(
             link,
-            Caller { exchange, is_welcomed: false, requests, reading_bytes: None, active_at: now },
+            Caller { exchange, is_welcomed: false, requests, reading_bytes: None, active_at, reassured_at },
         );
     }
 
@@ -219,7 +229,20 @@ impl PeerServer {
             }
             stays
         });
-        self.may_read(cache).then(|| self.begin_reads(now, cache, vouchers, pool)).flatten()
+        let read_at = self.may_read(cache).then(|| self.begin_reads(now, cache, vouchers, pool)).flatten();
+        if now < self.pacer.free_at() {
+            self.reassure_callers(now, out);
+        }
+        read_at
+    }
+
+    fn reassure_callers(&mut self, now: Time, out: &mut Outbox) {
+        for (&link, caller) in self.callers.iter_mut().filter(|(_, it)| it.awaits_its_turn()) {
+            if now >= caller.active_at.max(caller.reassured_at) + SAY_AT_ITS_CAP_EVERY {
+                caller.reassured_at = now;
+                out.send(link, &FromPeer::AtItsCap);
+            }
+        }
     }
 
     pub fn is_reading(&self) -> bool {
@@ -244,10 +267,7 @@ impl PeerServer {
         pool: &mut dyn DiskPool,
     ) -> Option<Time> {
         while self.reads < MOST_SERVES {
-            let waiting = self
-                .callers
-                .iter_mut()
-                .filter(|(_, it)| it.reading_bytes.is_none() && !it.requests.is_empty());
+            let waiting = self.callers.iter_mut().filter(|(_, it)| it.awaits_its_turn());
             let (&link, caller) = waiting.min_by_key(|(_, caller)| caller.active_at)?;
             if now < self.pacer.free_at() {
                 return Some(self.pacer.free_at());

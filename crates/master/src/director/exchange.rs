@@ -1,5 +1,5 @@
-//! The master's small part where workers pass samples on: it tells them each other's addresses, and notices when
-//! they all wait for each other's room.
+//! The master's small part where workers pass samples on: it tells them each other's addresses and who is silent, and
+//! notices when they all wait for each other's room.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,7 +10,11 @@ use reshuffle_wire::{
     message,
 };
 
-use super::{Director, callers::WorkerSlot, delivery::Delivery};
+use super::{
+    Director,
+    callers::{NODE_GONE_AFTER, WorkerSlot},
+    delivery::Delivery,
+};
 
 /// Time for a receipt to arrive, and for a heartbeat to tell of it.
 const STUCK_AFTER: Duration = ms(700);
@@ -22,28 +26,54 @@ const LEAST_PARTS_OF_THE_CAP: u64 = 64;
 /// Even the addresses of the most workers that a job can have then fit in one message.
 const MAX_ADDRESS_BYTES: usize = 100;
 
-/// Workers' addresses. Each change is numbered, so that a link carries it only once.
+/// Where each worker is found. Each change is numbered, so that a link carries it only once.
 #[derive(Default)]
 pub struct Directory {
-    changes: BTreeMap<u64, (String, String)>,
+    changes: BTreeMap<u64, (String, Entry)>,
     /// Each name's latest change, which is the only one that is kept.
     latest: BTreeMap<String, u64>,
 }
 
+enum Entry {
+    Address(String),
+    /// The worker's next report brings its address back.
+    SilentSince(Time),
+}
+
 impl Directory {
+    fn entry(&self, name: &str) -> Option<&Entry> {
+        Some(&self.changes[self.latest.get(name)?].1)
+    }
+
     pub fn has(&self, name: &str, address: &str) -> bool {
-        self.latest.get(name).is_some_and(|number| self.changes[number].1 == address)
+        matches!(self.entry(name), Some(Entry::Address(known)) if known == address)
     }
 
     pub fn set(&mut self, name: &str, address: &str) {
-        if address.len() > MAX_ADDRESS_BYTES || self.has(name, address) {
-            return;
+        if address.len() <= MAX_ADDRESS_BYTES && !self.has(name, address) {
+            self.change(name.into(), Entry::Address(address.into()));
         }
+    }
+
+    fn change(&mut self, name: String, entry: Entry) {
         let number = self.next_number();
-        if let Some(earlier) = self.latest.insert(name.into(), number) {
+        if let Some(earlier) = self.latest.insert(name.clone(), number) {
             self.changes.remove(&earlier);
         }
-        self.changes.insert(number, (name.into(), address.into()));
+        self.changes.insert(number, (name, entry));
+    }
+
+    /// The changes from this number on.
+    fn news(&self, now: Time, first: u64) -> impl Iterator<Item = Order> {
+        let (mut addresses, mut silences) = (Vec::new(), Vec::new());
+        for (name, entry) in self.changes.range(first..).map(|(_, change)| change) {
+            match entry {
+                Entry::Address(address) => addresses.push((name.clone(), address.clone())),
+                Entry::SilentSince(since) => silences.push((name.clone(), now.saturating_sub(*since))),
+            }
+        }
+        let addresses = (!addresses.is_empty()).then_some(Order::Peers(addresses));
+        addresses.into_iter().chain((!silences.is_empty()).then_some(Order::SilentPeers(silences)))
     }
 
     fn next_number(&self) -> u64 {
@@ -52,24 +82,56 @@ impl Directory {
 }
 
 impl Director {
-    /// Sends workers the addresses that are new to them. Until an exchange needs those they go with the
+    /// Lists the members and the last owners that are silent. Each worker would otherwise find them one after the other.
+    fn list_the_silent(&mut self, now: Time) {
+        let last_owners = self.state.release.iter().flat_map(|release| release.members.names());
+        let former =
+            last_owners.chain(self.directory.latest.keys()).filter(|it| !self.workers.contains_key(*it));
+        let is_owner = |name, slot: &WorkerSlot| slot.index.is_some() || self.directory.entry(name).is_some();
+        let gone = self.workers.iter().filter(|(name, slot)| slot.is_gone(now) && is_owner(name, slot));
+        let mut silent = Vec::from_iter(
+            gone.map(|(name, slot)| (name, Some(slot.heard_at))).chain(former.map(|name| (name, None))),
+        );
+        silent.retain(|(name, _)| !matches!(self.directory.entry(name), Some(Entry::SilentSince(_))));
+        let Some(reached_since) = silent.first().and_then(|_| self.reached_since(now)) else { return };
+        let since = |heard_at: Option<Time>| match heard_at {
+            Some(at) => Some(at.max(reached_since)).filter(|&since| now >= since + NODE_GONE_AFTER),
+            None => Some(now),
+        };
+        let silent = silent.into_iter().filter_map(|(name, heard_at)| Some((name.clone(), since(heard_at)?)));
+        for (name, since) in BTreeMap::from_iter(silent) {
+            self.directory.change(name, Entry::SilentSince(since));
+        }
+    }
+
+    /// Since when most of the workers that are heard have been with this master. Until then the others may have been elsewhere too.
+    fn reached_since(&self, now: Time) -> Option<Time> {
+        let heard = self.workers.values().filter(|slot| slot.is_live(now));
+        let mut hellos = Vec::from_iter(heard.map(|slot| slot.told.hello_at));
+        let middle = hellos.len().checked_sub(1)? / 2;
+        Some(*hellos.select_nth_unstable(middle).1)
+    }
+
+    /// Sends workers the changes that are new to them. Until an exchange needs those they go with the
     /// heartbeats, since a thousand workers that start one by one would otherwise take a million messages.
-    pub(super) fn announce_addresses(&mut self, is_heartbeat_due: bool, out: &mut Outbox) {
+    pub(super) fn announce_addresses(&mut self, now: Time, is_heartbeat_due: bool, out: &mut Outbox) {
+        if is_heartbeat_due && self.log.link.peers.is_some() {
+            self.list_the_silent(now);
+        }
         if !is_heartbeat_due && self.goal().is_none_or(|goal| goal.stream != Stream::Exchange) {
             return;
         }
-        // Most lack the same ones, and share one message.
+        // Most lack the same ones, and share the messages.
         let (next, mut messages, mut bytes) = (self.directory.next_number(), BTreeMap::new(), 0);
         for slot in self.workers.values_mut().filter(|slot| slot.told.welcome && slot.told.addresses < next) {
-            let news = self.directory.changes.range(slot.told.addresses..).map(|(_, change)| change.clone());
-            let encode =
-                || message::encode(&FromMaster { term: self.term, order: Order::Peers(news.collect()) });
-            if let Some(link) = slot.link {
-                let message = messages.entry(slot.told.addresses).or_insert_with(encode);
+            let first = std::mem::replace(&mut slot.told.addresses, next);
+            let Some(link) = slot.link else { continue };
+            let encode = |order| message::encode(&FromMaster { term: self.term, order });
+            let news = || Vec::from_iter(self.directory.news(now, first).map(encode));
+            for message in messages.entry(first).or_insert_with(news).iter() {
                 bytes += message.len() as u64;
                 out.send_parts(link, message.clone(), []);
             }
-            slot.told.addresses = next;
         }
         self.count_control_bytes(bytes);
     }

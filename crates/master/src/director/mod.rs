@@ -311,7 +311,7 @@ impl Director {
         self.update_senders_and_relays(out);
         self.have_senders_copy_ahead(out);
         self.drive_stream(now, out);
-        self.announce_addresses(is_heartbeat_due, out);
+        self.announce_addresses(now, is_heartbeat_due, out);
         self.update_workers(council, out);
         self.tell_of_crossed_segments(out);
         self.tell_of_busy_senders(now, out);

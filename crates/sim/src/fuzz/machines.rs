@@ -110,7 +110,7 @@ pub fn feed(host: Host, pieces: &Pieces) {
                 Action::Send { .. }
                 | Action::Multicast { .. }
                 | Action::Follow(_)
-                | Action::TrySmallPackets
+                | Action::TrySmallPackets(_)
                 | Action::UseSmallPacketsWith(_) => {}
                 Action::Exit(why) => {
                     // A master's word can end a node; nobody's may end a master.

@@ -3,6 +3,7 @@
 //!
 //! | module | knows |
 //! |---|---|
+//! | `directory` | where the other workers are, and which are silent or were given up |
 //! | `owner` | what each last owner has yet to give, and how long to wait for it |
 //! | `refill` | which other peers to ask for a sample that the exchange will not bring |
 //! | `speeds` | which owners are so much slower than most that senders should help |
@@ -11,6 +12,7 @@
 //! | `quarantine` | what has come, until a sender has checked its labels |
 //! | this one | whom to visit next, and how much to ask for at once |
 
+mod directory;
 mod opened;
 mod owner;
 mod quarantine;
@@ -28,8 +30,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshuffle_node::{Action, LinkId, Outbox, Time, machine::ms, pacer::Pacer};
-use reshuffle_plan::{Membership, SampleId, SizeProfile};
+use reshuffle_marks::mark;
+use reshuffle_node::{Action, LinkId, Outbox, Suspect, Time, machine::ms, pacer::Pacer};
+use reshuffle_plan::{SampleId, SizeProfile};
 use reshuffle_wire::{
     access::Role,
     control::LinkSettings,
@@ -40,6 +43,7 @@ use rustc_hash::FxHashSet;
 
 pub use self::opened::Opened;
 use self::{
+    directory::Directory,
     owner::{Owner, Part},
     quarantine::{Answer, Gathering, Quarantine},
     refill::Refill,
@@ -56,8 +60,10 @@ use crate::{
 const OWNERS_AT_ONCE: usize = 4;
 /// With those that only wait for a receipt, or that lag.
 const MOST_VISITS: usize = MAX_CALLERS / 2;
-/// An owner that lags by this much no longer keeps others from their turn.
-const PASSED_OVER_AFTER: Duration = ms(1000);
+/// So many of the owners that the master does not hear are tried, in case only the master is cut off from them.
+const SILENT_OWNERS_AT_ONCE: usize = 4;
+/// To follow the master's word on them takes a pass over all owners.
+const FOLLOW_SILENCES_EVERY: Duration = ms(100);
 /// What may be on its way from the owners that keep up.
 const WINDOW_BYTES: u64 = 16 << 20;
 /// Two requests at once keep an owner busy, unless it is so fast that its reads and ours take as long as the network.
@@ -77,11 +83,9 @@ const LONGEST_TURN: Duration = ms(500);
 
 #[derive(Default)]
 pub struct PeerTransport {
-    addresses: BTreeMap<String, String>,
+    directory: Directory,
     pacer: Pacer,
     exchange: Option<Exchange>,
-    /// When each owner was last given up, unless it has answered since.
-    given_up_at: BTreeMap<String, Time>,
     /// The workers whose address has changed since the last poll.
     moved: Vec<String>,
     is_finding_holders: bool,
@@ -106,8 +110,11 @@ struct Exchange {
     refill: Option<Refill>,
     /// What its owners have had no room to keep.
     lacked: FxHashSet<SampleId>,
-    /// The owners that were given up since the last poll.
+    /// The owners that were given up for their lag since the last poll.
     given_up: Vec<String>,
+    /// An owner's silence counts from then at the earliest.
+    planned_at: Time,
+    follow_silences_at: Time,
     /// Blocks before this came under an earlier plan, and take room that nobody has counted.
     begun_at: Mark,
     /// As of the last poll.
@@ -118,13 +125,15 @@ struct Exchange {
 impl PeerTransport {
     pub fn learn_addresses(&mut self, addresses: Vec<(String, String)>) {
         for (name, address) in addresses {
-            if self.addresses.insert(name.clone(), address.clone()).is_some_and(|was| was != address) {
-                self.given_up_at.remove(&name);
+            if self.directory.set_address(&name, address) {
                 self.moved.extend(self.exchange.is_some().then_some(name));
             }
         }
-        while self.addresses.len() > Membership::MAX_WORKERS {
-            self.addresses.pop_last();
+    }
+
+    pub fn learn_silences(&mut self, now: Time, silences: Vec<(String, Duration)>) {
+        for (name, lasts) in silences {
+            self.directory.note_silent(name, now.saturating_sub(lasts));
         }
     }
 
@@ -146,8 +155,8 @@ impl PeerTransport {
         if let (None, Some(plan)) = (&self.exchange, plan) {
             let exchange = self.exchange.insert(Exchange::new(now, run, plan.clone(), cache));
             for owner in exchange.waiting.iter_mut().filter(|_| cache.plan().has_rounds()) {
-                if let Some(&at) = self.given_up_at.get(&owner.name) {
-                    owner.recall_giving_up(now.saturating_sub(at));
+                if let Some(ago) = self.directory.given_up_ago(now, &owner.name) {
+                    owner.recall_giving_up(ago);
                 }
             }
         }
@@ -305,17 +314,23 @@ impl PeerTransport {
         let exchange = self.exchange.as_mut()?;
         exchange.quarantine.release(now, cache, senders);
         exchange.redial(&mem::take(&mut self.moved), out);
+        if now >= exchange.follow_silences_at {
+            exchange.follow_silences(now, &self.directory, cache, out);
+        }
         exchange.end_visits(now, &self.pacer, cache, out);
-        exchange.line_up_holders(now, &self.given_up_at, cache, &mut self.returned);
+        exchange.line_up_holders(now, &self.directory, cache, &mut self.returned);
         exchange.lacks_room = false;
         if cache.pipeline.has_written(exchange.begun_at) {
             exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
         }
-        exchange.begin_visits(now, fetching_bytes, &self.addresses, cache, out);
+        exchange.begin_visits(now, fetching_bytes, &self.directory, cache, out);
         for name in exchange.given_up.drain(..) {
             // Its port may drop only the large packets that it sends, which it cannot notice.
-            out.actions.extend(self.addresses.get(&name).cloned().map(Action::UseSmallPacketsWith));
-            self.given_up_at.insert(name, now);
+            let address =
+                self.directory.address(&name).filter(|_| self.directory.silent_since(&name).is_none());
+            let suspect = address.map(|address| Suspect { address: address.clone(), peer: Role::Worker });
+            out.actions.extend(suspect.map(Action::UseSmallPacketsWith));
+            self.directory.note_given_up(now, name);
         }
         if exchange.owners_wait_for_a_sync(fetching_bytes, cache) {
             cache.pipeline.sync_soon();
@@ -331,6 +346,7 @@ impl PeerTransport {
 
 impl Transport for PeerTransport {
     fn welcomed(&mut self, _: Time, settings: &LinkSettings, _: &str, _: &mut Outbox) {
+        self.directory.forget_silences();
         if let Some(settings) = settings.peers {
             self.pacer.bits_per_second = settings.bits_per_second;
         }
@@ -345,10 +361,13 @@ impl Transport for PeerTransport {
     }
 
     fn receive_part(&mut self, _: Time, link: LinkId, bytes: usize, _: &mut Outbox) {
-        if let Some(Exchange { visits, speeds, .. }) = &mut self.exchange
-            && let Some(visit) = visits.get(&link)
-        {
-            speeds.count_part(&visit.owner.name, bytes as u64);
+        let Some(Exchange { visits, speeds, plan, .. }) = &mut self.exchange else { return };
+        let Some(visit) = visits.get_mut(&link) else { return };
+        speeds.count_part(&visit.owner.name, bytes as u64);
+        let new_bytes = visit.count_part(bytes as u64);
+        if new_bytes > 0 {
+            visit.owner.lag = visit.owner.lag.saturating_sub(time_for(new_bytes, plan, &self.pacer));
+            self.directory.note_heard(&visit.owner.name);
         }
     }
 
@@ -374,6 +393,7 @@ impl PeerTransport {
     ) {
         let Some(exchange) = &mut self.exchange else { return };
         let Some(visit) = exchange.visits.get_mut(&link) else { return };
+        self.directory.note_heard(&visit.owner.name);
         match visit.receive(now, opened, exchange.quarantine.next_number(), cache) {
             Ok(Heard::Welcome { callers, percent_held }) => {
                 exchange.speeds.of(&visit.owner.name).callers = callers;
@@ -385,17 +405,24 @@ impl PeerTransport {
                     visit.spare_the_owner();
                 }
             }
-            Ok(Heard::AtItsCap) => exchange.speeds.of(&visit.owner.name).judge_afresh(),
+            Ok(Heard::AtItsCap) => {
+                exchange.speeds.of(&visit.owner.name).judge_afresh();
+                if self.pacer.bits_per_second.is_some() {
+                    visit.owner.wait_our_turn(time_for_a_slice(cache.sizes(), &exchange.plan, &self.pacer));
+                }
+            }
             Ok(Heard::Busy) => {
                 out.close(link);
                 let mut owner = exchange.visits.remove(&link).expect("it has just spoken").end();
-                owner.wait_for_a_place(now, time_for_a_slice(cache.sizes(), &exchange.plan, &self.pacer));
+                owner.put_off(now);
+                owner.wait_our_turn(time_for_a_slice(cache.sizes(), &exchange.plan, &self.pacer));
                 exchange.waiting.push_back(owner);
             }
             Ok(Heard::Answer(mut answer)) => {
                 self.received_bytes += answer.message_bytes;
                 self.pacer.correct(now, answer.asked_bytes, answer.message_bytes);
-                let due = time_for(answer.block_bytes, &exchange.plan, &self.pacer);
+                let new_bytes = visit.count_answer(answer.block_bytes);
+                let due = ANSWER_MAY_TAKE + time_for(new_bytes, &exchange.plan, &self.pacer);
                 visit.owner.lag = visit.owner.lag.saturating_sub(due);
                 exchange.speeds.count_answer(&visit.owner.name, answer.block_bytes);
                 let is_holder = visit.owner.is_holder;
@@ -405,7 +432,8 @@ impl PeerTransport {
                 } else if exchange.plan.owners_may_lack {
                     exchange.lacked.extend(&answer.lacked);
                 }
-                if let Some((name, _)) = self.given_up_at.remove_entry(&visit.owner.name) {
+                if self.directory.note_answer(&visit.owner.name) {
+                    let name = visit.owner.name.clone();
                     let owners = exchange.visits.values_mut().map(|it| &mut it.owner);
                     for owner in owners.chain(&mut exchange.waiting).filter(|it| it.name == name) {
                         owner.lag = Duration::ZERO;
@@ -447,6 +475,8 @@ impl Exchange {
             quarantine,
             lacked,
             given_up,
+            planned_at: now,
+            follow_silences_at: now,
             begun_at: cache.pipeline.mark(),
             lacks_room: false,
             polled_at: now,
@@ -477,11 +507,36 @@ impl Exchange {
         }
     }
 
+    /// Keeps the silent owners from taking all connections, and gives up those that were set aside and whose time is up.
+    fn follow_silences(
+        &mut self,
+        now: Time,
+        directory: &Directory,
+        cache: &mut SampleCache,
+        out: &mut Outbox,
+    ) {
+        self.follow_silences_at = now + FOLLOW_SILENCES_EVERY;
+        let set_aside = self.waiting.iter_mut().filter(|it| it.gone_at.is_some());
+        for owner in self.visits.values_mut().map(|it| &mut it.owner).chain(set_aside) {
+            owner.follow_silence(now, directory, self.planned_at);
+        }
+        let silent = self.visits.iter().filter(|(_, it)| it.owner.gone_at.is_some() && !it.keeps_up());
+        for link in Vec::from_iter(silent.map(|(&link, _)| link).skip(SILENT_OWNERS_AT_ONCE)) {
+            out.close(link);
+            self.waiting.extend(self.visits.remove(&link).map(Visit::end));
+        }
+        while let Some(place) = self.waiting.iter().position(|it| it.gone_at.is_some_and(|at| now >= at)) {
+            mark!("a silent owner is given up without a visit");
+            let owner = self.waiting.remove(place).expect("the place is in the line");
+            self.give_up(now, owner, cache);
+        }
+    }
+
     /// Puts the refill's samples in line, each for its next holder.
     fn line_up_holders(
         &mut self,
         now: Time,
-        given_up_at: &BTreeMap<String, Time>,
+        directory: &Directory,
         cache: &SampleCache,
         returned: &mut Vec<SampleId>,
     ) {
@@ -500,8 +555,8 @@ impl Exchange {
             }
             let mut owner = Owner::holder(name, round);
             owner.parts.extend(parts);
-            if let Some(&at) = given_up_at.get(name) {
-                owner.recall_giving_up(now.saturating_sub(at));
+            if let Some(ago) = directory.given_up_ago(now, name) {
+                owner.recall_giving_up(ago);
             }
             self.waiting.push_back(owner);
         }
@@ -538,7 +593,7 @@ impl Exchange {
         for visit in self.visits.values_mut() {
             let speed = self.speeds.of(&visit.owner.name);
             if visit.awaits_owner() && is_reading {
-                visit.owner.lag += waited;
+                visit.count_wait(waited);
                 speed.wait(now, waited);
             }
             if visit.awaits_owner() || (visit.can_ask() && !self.lacks_room) {
@@ -563,11 +618,11 @@ impl Exchange {
                 || visit.is_known_slow() || self.speeds.is_slow(&visit.owner.name, visit.owed_bytes(cache));
             visit.is_over()
                 || visit.owner.is_holder && is_slow()
-                || visit.owner.lags_too_far(visit.allowance(|bytes| time_for(bytes, &self.plan, pacer)))
+                || visit.owner.lags_too_far(now, ANSWER_MAY_TAKE * visit.requests().count() as u32)
         };
         for (link, visit) in self.visits.extract_if(.., ends).collect::<Vec<_>>() {
             out.close(link);
-            self.give_up(visit.end(), cache);
+            self.give_up(now, visit.end(), cache);
         }
     }
 
@@ -580,7 +635,7 @@ impl Exchange {
         out: &mut Outbox,
     ) {
         let mut reserved_bytes = fetching_bytes.saturating_add(self.reserved_bytes());
-        let keeping_up = self.visits.values().filter(|visit| visit.owner.lag < PASSED_OVER_AFTER);
+        let keeping_up = self.visits.values().filter(|visit| visit.keeps_up());
         let mut open_bytes: u64 = keeping_up.flat_map(Visit::requests).map(|request| request.bytes).sum();
         let most_bytes = pacer.bytes_in(REQUEST_TAKES, MAX_REQUEST_BYTES);
         // Owners take turns, or under a cap some would wait for so long that they hung up.
@@ -608,15 +663,16 @@ impl Exchange {
         &mut self,
         now: Time,
         fetching_bytes: u64,
-        addresses: &BTreeMap<String, String>,
+        directory: &Directory,
         cache: &mut SampleCache,
         out: &mut Outbox,
     ) {
         let reserved_bytes = fetching_bytes.saturating_add(self.reserved_bytes());
         // Holders have turns of their own, since owners may wait for room that trainers free only once they have read on.
         for are_holders in [true, false] {
-            let has_turn = |Visit { owner, .. }: &&Visit| {
-                owner.is_holder == are_holders && !owner.parts.is_empty() && owner.lag < PASSED_OVER_AFTER
+            let has_turn = |visit: &&Visit| {
+                let Owner { is_holder, parts, gone_at, .. } = &visit.owner;
+                *is_holder == are_holders && !parts.is_empty() && gone_at.is_none() && visit.keeps_up()
             };
             while self.visits.len() < MOST_VISITS
                 && self.visits.values().filter(has_turn).count() < OWNERS_AT_ONCE
@@ -626,41 +682,47 @@ impl Exchange {
                     self.lacks_room = true;
                     break;
                 }
-                self.visit(now, next, addresses, cache, out);
+                self.visit(now, next, directory, cache, out);
             }
+        }
+        while self.visits.len() < MOST_VISITS
+            && self.visits.values().filter(|it| it.owner.gone_at.is_some()).count() < SILENT_OWNERS_AT_ONCE
+            && let Some(next) = self.waiting.iter().position(|it| it.gone_at.is_some() && now >= it.visit_at)
+        {
+            self.visit(now, next, directory, cache, out);
         }
         // Receipts do not wait their turn while room is short, since their owners may be as short of it.
         while self.lacks_room
             && self.visits.len() < MOST_VISITS
-            && let Some(next) = self.waiting.iter().position(|it| now >= it.visit_at && it.is_owed_word())
+            && let Some(next) = self.waiting.iter().position(|it| it.is_due(now) && it.is_owed_word())
         {
-            self.visit(now, next, addresses, cache, out);
+            self.visit(now, next, directory, cache, out);
         }
     }
 
     fn next_in_line(&self, now: Time, are_holders: bool) -> Option<usize> {
-        let due = self
-            .waiting
-            .iter()
-            .enumerate()
-            .filter(|(_, it)| it.is_holder == are_holders && now >= it.visit_at);
+        let due =
+            self.waiting.iter().enumerate().filter(|(_, it)| it.is_holder == are_holders && it.is_due(now));
         Some(due.min_by_key(|(_, owner)| (owner.round < self.first_round, owner.round))?.0)
     }
 
-    /// Dials the owner at this place in the line, unless it cannot be.
+    /// Dials the owner at this place in the line, unless it cannot be. One that is silent is first set aside.
     fn visit(
         &mut self,
         now: Time,
         place: usize,
-        addresses: &BTreeMap<String, String>,
+        directory: &Directory,
         cache: &mut SampleCache,
         out: &mut Outbox,
     ) {
         let mut owner = self.waiting.remove(place).expect("the place is in the line");
-        match addresses.get(&owner.name) {
-            _ if owner.is_settled() || owner.lags_too_far(Duration::ZERO) => {
-                self.give_up(owner, cache);
+        let was_set_aside = owner.gone_at.is_some();
+        owner.follow_silence(now, directory, self.planned_at);
+        match directory.address(&owner.name) {
+            _ if owner.is_settled() || owner.lags_too_far(now, Duration::ZERO) => {
+                self.give_up(now, owner, cache);
             }
+            _ if owner.gone_at.is_some() && !was_set_aside => self.waiting.push_back(owner),
             Some(address) => {
                 let link = out.dial(Role::Worker, address);
                 let exchange = (!owner.is_holder).then_some(self.plan.id);
@@ -676,17 +738,18 @@ impl Exchange {
 
     /// Whatever the owner has yet to give will come from another peer or a sender. That includes its later rounds, or reads would wait for
     /// it anew in each.
-    fn give_up(&mut self, owner: Owner, cache: &mut SampleCache) {
+    fn give_up(&mut self, now: Time, owner: Owner, cache: &mut SampleCache) {
         if owner.parts.is_empty() {
             return;
         }
+        let has_lagged = owner.lags_too_far(now, Duration::ZERO);
         let Owner { name, is_holder, parts, .. } = owner;
         tracing::warn!("worker {name} is gone, slow or out of reach; its samples will come from elsewhere");
         let (later, others): (VecDeque<_>, _) = mem::take(&mut self.waiting)
             .into_iter()
             .partition(|it| it.name == name && it.is_holder == is_holder);
         self.waiting = others;
-        self.given_up.push(name);
+        self.given_up.extend(has_lagged.then_some(name));
         let samples = parts.into_iter().chain(later.into_iter().flat_map(|it| it.parts)).map(|it| it.sample);
         match &mut self.refill {
             Some(refill) if is_holder => refill.pass_on(samples),
@@ -712,17 +775,18 @@ fn lacks_room(owner: &Owner, cache: &SampleCache, reserved_bytes: u64) -> bool {
     owner.parts.front().is_some_and(|part| part.lacks_room(cache, reserved_bytes))
 }
 
-/// How long an answer of so many bytes may take. Under a cap, an owner divides that among all its callers.
+/// How long so many bytes may take. Under a cap, an owner divides that among all its callers.
 fn time_for(bytes: u64, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
     let callers = 2 * (OWNERS_AT_ONCE * plan.workers.saturating_sub(1)).clamp(1, MAX_CALLERS) as u64;
     let bytes_per_second = pacer.bytes_in(Duration::from_secs(1), callers * LEAST_BYTES_PER_SECOND) / callers;
-    ANSWER_MAY_TAKE + Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
+    Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
 }
 
-/// How long an owner with all its places taken may need to pass its whole slice on, at half of its cap.
+/// How long an owner that serves others first may need to pass its whole slice on, at half of its cap.
 fn time_for_a_slice(sizes: &SizeProfile, plan: &ExchangePlan, pacer: &Pacer) -> Duration {
     let all_bytes = plan.in_slices(sizes.bytes().saturating_add(LABEL_BYTES * sizes.samples()));
     let bytes_per_second =
         pacer.bytes_in(Duration::from_secs(1), 2 * MAX_CALLERS as u64 * LEAST_BYTES_PER_SECOND) / 2;
-    Duration::from_secs(all_bytes / plan.owners.max(1) as u64 / bytes_per_second.max(1))
+    let slice_bytes = (all_bytes / plan.owners.max(1) as u64).max(sizes.largest());
+    Duration::from_secs(slice_bytes / bytes_per_second.max(1))
 }

@@ -1,10 +1,13 @@
 //! What is still to be done with one last owner, and how long it is waited for.
 //!
 //! One rule covers an owner that is dead, paused or slow. It *lags* by the time that we wait for it, less
-//! what its answers would have taken at a low rate. Once it lags too far, its samples come from a sender.
+//! what its bytes would have taken at a low rate, as they arrive. Once it lags too far, its samples come from elsewhere.
 //! An owner that keeps to that rate is never given up, but [senders may help](super::speeds).
 //!
-//! Waiting our turn at an owner with too many callers is no lag, for as long as all of its slice may take.
+//! Waiting our turn at an owner with too many callers, or at its cap, is no lag, for as long as all of its slice may take.
+//!
+//! An owner that the master does not hear lags by that silence. It is *set aside* when its turn comes, so any number of
+//! them cost one wait.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -12,7 +15,7 @@ use reshuffle_node::{Time, machine::ms};
 use reshuffle_plan::SampleId;
 use reshuffle_wire::peer::MAX_REQUEST_SAMPLES;
 
-use super::quarantine::AnswerNumber;
+use super::{directory::Directory, quarantine::AnswerNumber};
 use crate::{
     cache::{Mark, SampleCache},
     tasks::Source,
@@ -44,6 +47,8 @@ pub struct Owner {
     pub waivers: Vec<Vec<SampleId>>,
     pub lag: Duration,
     most_lag: Duration,
+    /// Present from its turn on, while the master calls it silent: when it is given up.
+    pub gone_at: Option<Time>,
     /// The lag that has been forgiven, as it was busy.
     busy_for: Duration,
     pause: Duration,
@@ -107,6 +112,7 @@ impl Owner {
             waivers: Vec::new(),
             lag: Duration::ZERO,
             most_lag: HOLDER_MAY_LAG,
+            gone_at: None,
             busy_for: Duration::ZERO,
             pause: Duration::ZERO,
             visit_at: Time::ZERO,
@@ -126,6 +132,11 @@ impl Owner {
         Some(Self { name, parts, receipts, waivers, ..*self })
     }
 
+    /// Whether it may take a turn among the owners that are heard.
+    pub fn is_due(&self, now: Time) -> bool {
+        now >= self.visit_at && self.gone_at.is_none()
+    }
+
     pub fn is_settled(&self) -> bool {
         self.parts.is_empty() && !self.is_owed_word()
     }
@@ -135,9 +146,17 @@ impl Owner {
         !self.receipts.is_empty() || !self.waivers.is_empty()
     }
 
-    /// `allowance` is the time for what it has been asked and has yet to answer.
-    pub fn lags_too_far(&self, allowance: Duration) -> bool {
-        self.lag > self.most_lag + allowance
+    /// `allowance` is the time that it may take to begin the answers that it has been asked for.
+    pub fn lags_too_far(&self, now: Time, allowance: Duration) -> bool {
+        self.lag > self.most_lag + allowance || self.gone_at.is_some_and(|at| now >= at)
+    }
+
+    /// Takes the master's word on whether the owner is silent. No silence counts from before the exchange was `planned_at`.
+    pub fn follow_silence(&mut self, now: Time, directory: &Directory, planned_at: Time) {
+        self.gone_at = directory.silent_since(&self.name).map(|since| {
+            let lag = self.lag.max(now.saturating_sub(since.max(planned_at)));
+            self.gone_at.unwrap_or(now + self.most_lag.saturating_sub(lag).max(MAY_LAG_AGAIN_AT_LEAST))
+        });
     }
 
     /// The owner was given up so long `ago`, and has given nothing since.
@@ -152,9 +171,8 @@ impl Owner {
         self.visit_at = now + self.pause;
     }
 
-    /// The owner has turned us away, which it may do for `most` in all.
-    pub fn wait_for_a_place(&mut self, now: Time, most: Duration) {
-        self.put_off(now);
+    /// The owner says that it serves others first, which it may do for `most` in all.
+    pub fn wait_our_turn(&mut self, most: Duration) {
         let forgiven = self.lag.min(most.saturating_sub(self.busy_for));
         self.lag -= forgiven;
         self.busy_for += forgiven;

@@ -41,6 +41,8 @@ enum Hindrance {
     BusyUntil(Time),
     /// Until then, the taker's own cap lets it ask for nothing.
     IdleUntil(Time),
+    /// Each of the server's answers is withheld, and it says that it is at its cap.
+    NeverAnswers,
 }
 
 fn copy_despite(
@@ -88,7 +90,7 @@ fn copy_despite(
         taker.peers.pacer.charge(Time::ZERO, until.as_secs() * cap / 8);
     }
 
-    let (mut now, mut answers) = (Time::ZERO, Vec::new());
+    let (mut now, mut answers, mut unanswered) = (Time::ZERO, Vec::new(), Vec::new());
     while !rig.cache.is_ready() {
         now += STEP;
         assert!(now < Time::from_secs(600), "the exchange has stalled");
@@ -132,6 +134,11 @@ fn copy_despite(
         }
         for action in served.actions {
             match action {
+                Action::Send { link, tail, .. }
+                    if hindrance == Hindrance::NeverAnswers && !tail.is_empty() =>
+                {
+                    unanswered.push(link)
+                }
                 Action::Send { link, head, tail } => {
                     let body = [vec![head.slice(LENGTH_BYTES..)], tail.to_vec()].concat().concat();
                     answers.extend((!tail.is_empty()).then_some(Answered {
@@ -144,6 +151,10 @@ fn copy_despite(
                 Action::Close(link) => taker.peers.closed(now, link),
                 _ => {}
             }
+        }
+        for &link in &unanswered {
+            let word = message::encode(&FromPeer::AtItsCap).slice(LENGTH_BYTES..);
+            taker.peers.receive(now, link, word, &mut rig.cache, &mut asked);
         }
         rig.settle();
     }
@@ -170,6 +181,18 @@ fn under_a_low_cap_nobody_gives_up_on_a_healthy_owner() {
     for cap in [100_000, 400_000] {
         assert!(!copy(2000, 20, Some(cap), Some(cap)).is_empty());
     }
+}
+
+/// Each block takes the owner's cap for a minute, in which its other callers get nothing.
+#[test]
+fn an_owner_whose_cap_is_taken_by_another_callers_block_is_waited_for() {
+    assert_eq!(copy(1, 4_000_000, Some(1_000_000), Some(500_000)).len(), 4);
+}
+
+#[test]
+#[should_panic(expected = "a fetch at")]
+fn an_owner_that_only_says_that_it_is_at_its_cap_is_given_up() {
+    copy_despite(Hindrance::NeverAnswers, 100, 10_000, Some(400_000), None);
 }
 
 /// One that waited for all of another's samples would hang up, and in the end be taken for slow.
@@ -269,4 +292,78 @@ fn a_silent_owner_is_waited_for_in_one_round_and_not_in_each() {
         (now - began_at).as_secs()
     });
     assert_eq!(seconds_waited, [8, 0, 0, 8]);
+}
+
+struct Wait {
+    seconds: u64,
+    suspects_its_packets: bool,
+}
+
+/// The one owner of two long samples greets, and then sends so many bytes of the first in each step.
+fn wait_for_a_long_sample(bytes_in: impl Fn(Time) -> usize, is_silent_to_the_master: bool) -> Wait {
+    let (mut taker, out) =
+        (Receiver::connected(&mut Rig::wanting(Share::NONE, 1, 1)), &mut Outbox::default());
+    let cache = &mut Rig::wanting(Share { stream: Stream::Exchange, ..slice_of(2) }, 2, 4_000_000).cache;
+    let samples = vec![SampleId(0), SampleId(1)];
+    let source = Source { name: "w1".into(), is_member: true, samples, ..Source::default() };
+    taker.peers.pacer.bits_per_second = Some(u64::MAX);
+    taker.peers.learn_addresses(vec![("w1".into(), "address".into())]);
+    taker.peers.follow(Time::ZERO, Default::default(), Some(&Arc::new(plan_of_two(source))), cache, out);
+    taker.peers.poll(Time::ZERO, 0, cache, &mut taker.upstream, out);
+    let welcome = FromPeer::Welcome { needs_receipts: false, is_slow: false, callers: 1, percent_held: 0 };
+    taker.peers.receive(Time::ZERO, LinkId(1), message::encode(&welcome).slice(LENGTH_BYTES..), cache, out);
+    if is_silent_to_the_master {
+        taker.peers.learn_silences(Time::ZERO, vec![("w1".into(), Duration::ZERO)]);
+    }
+    let (mut now, mut bytes) = (Time::ZERO, 0);
+    while cache.plan().awaits(SampleId(0)) {
+        now += STEP;
+        bytes += bytes_in(now);
+        taker.peers.receive_part(now, LinkId(1), bytes, out);
+        taker.peers.poll(now, 0, cache, &mut taker.upstream, out);
+    }
+    let suspects_its_packets = out.actions.iter().any(|it| matches!(it, Action::UseSmallPacketsWith(_)));
+    Wait { seconds: now.as_secs(), suspects_its_packets }
+}
+
+#[test]
+fn an_owner_is_given_up_8_s_after_its_last_bytes_however_long_its_samples_are() {
+    let seconds = |lasts, each| {
+        wait_for_a_long_sample(|now| if now <= Time::from_secs(lasts) { each } else { 0 }, false).seconds
+    };
+    // A step's 3000 bytes are just over the least rate. Most of the sample at once earns no time for later.
+    assert_eq!([seconds(0, 0), seconds(6, 3000), seconds(1, 19_000)], [8, 14, 9]);
+}
+
+#[test]
+fn only_an_owner_that_the_master_hears_is_suspected_of_losing_large_packets() {
+    let suspects = |is_silent| wait_for_a_long_sample(|_| 0, is_silent).suspects_its_packets;
+    assert_eq!([false, true].map(suspects), [true, false]);
+}
+
+/// No owner greets, so the last one's turn comes after 17 s.
+#[test]
+fn an_owner_that_is_heard_again_before_its_turn_is_not_given_up() {
+    let (mut taker, out) =
+        (Receiver::connected(&mut Rig::wanting(Share::NONE, 1, 1)), &mut Outbox::default());
+    let cache = &mut Rig::wanting(Share { stream: Stream::Exchange, ..slice_of(40) }, 40, 100).cache;
+    let source = |nth| Source {
+        name: format!("w{nth}"),
+        is_member: true,
+        samples: vec![SampleId(nth)],
+        ..Source::default()
+    };
+    let plan = Arc::new(ExchangePlan { sources: (0..40).map(source).collect(), ..plan_of_two(source(0)) });
+    let addresses = Vec::from_iter(plan.sources.iter().map(|it| (it.name.clone(), it.name.clone())));
+    taker.peers.learn_addresses(addresses.clone());
+    taker.peers.learn_silences(Time::ZERO, vec![("w39".into(), Duration::ZERO)]);
+    taker.peers.follow(Time::ZERO, Default::default(), Some(&plan), cache, out);
+    for now in (0..4400).map(|step| STEP * step) {
+        if now == Time::from_secs(10) {
+            taker.peers.learn_addresses(addresses.clone());
+        }
+        taker.peers.poll(now, 0, cache, &mut taker.upstream, out);
+    }
+    assert!(out.actions.iter().any(|it| matches!(it, Action::Dial { address, .. } if address == "w39")));
+    assert!(cache.plan().awaits(SampleId(39)) && !cache.plan().awaits(SampleId(0)));
 }

@@ -19,12 +19,17 @@ use crate::{cache::SampleCache, serve::IDLE_CALLER_STAYS, tasks::DecodedBlock};
 
 /// An owner that is known to be slow is asked only for what senders have not taken over by then.
 const SENDERS_HEAD_START: Duration = Duration::from_secs(1);
+/// An owner that lags by this much, or has taken so long over one answer, no longer keeps others from their turn.
+const PASSED_OVER_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Visit {
     pub owner: Owner,
     pub asked_at: Time,
     /// How many requests may be unanswered.
     pub depth: usize,
+    /// How long its next answer has been awaited, and how much of that has come.
+    unanswered_for: Duration,
+    arrived_bytes: u64,
     began_at: Time,
     /// Other callers have found the owner slow.
     is_known_slow: bool,
@@ -84,6 +89,8 @@ impl Visit {
             owner,
             asked_at: Time::ZERO,
             depth: 1,
+            unanswered_for: Duration::ZERO,
+            arrived_bytes: 0,
             began_at: now,
             is_known_slow: false,
             has_complained: false,
@@ -112,6 +119,29 @@ impl Visit {
     /// Whether it is the owner's turn to speak.
     pub fn awaits_owner(&self) -> bool {
         self.phase == Phase::Greeting || !self.requests.is_empty()
+    }
+
+    pub fn count_wait(&mut self, waited: Duration) {
+        self.owner.lag += waited;
+        self.unanswered_for += waited;
+    }
+
+    pub fn keeps_up(&self) -> bool {
+        self.owner.lag.max(self.unanswered_for) < PASSED_OVER_AFTER
+    }
+
+    /// So many `bytes` have come of its next answer. Returns how many of them are new, and were asked for.
+    pub fn count_part(&mut self, bytes: u64) -> u64 {
+        let asked_bytes = self.requests.front().map_or(0, |request| request.bytes);
+        let new_bytes = bytes.min(asked_bytes).saturating_sub(self.arrived_bytes);
+        self.arrived_bytes += new_bytes;
+        new_bytes
+    }
+
+    /// An answer has come, with blocks of so many `bytes`. Returns how many of them no part had brought.
+    pub fn count_answer(&mut self, bytes: u64) -> u64 {
+        self.unanswered_for = Duration::ZERO;
+        bytes.saturating_sub(std::mem::take(&mut self.arrived_bytes))
     }
 
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
@@ -315,10 +345,5 @@ impl Visit {
                 }
             }
         }
-    }
-
-    /// The time that its unanswered requests may take, given the time for an answer of so many bytes.
-    pub fn allowance(&self, time_for: impl Fn(u64) -> Duration) -> Duration {
-        self.requests.iter().map(|request| time_for(request.bytes)).sum()
     }
 }
