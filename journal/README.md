@@ -58,6 +58,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [TCP on many threads](tcp-on-many-threads.md): lent sockets, records in place, and blocks of one frame
 - [Vouchers](vouchers.md): checking a peer's labels without the manifest
 - [Slow owners](slow-owners.md): when senders take over under `peers`
+- [Every verdict on a peer lapses](verdicts-on-peers.md): the list, and probes for large packets
 - [A slow relay must not hold up the link](a-slow-relay.md): dividing the cap among relays
 - [Credits from relays](credits-from-relays.md): what waits at a relay, and who gets the cap
 - [A link between sites](a-link-between-sites.md): long round trips

@@ -84,6 +84,3 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_the_replacement_of_a_masters_machine_does_not_read_the_whole_store` | `keep_manifest_late` indexes anew, though other machines have the manifest. |
 | `test_a_sender_of_several_sources_keeps_to_one_limit_on_requests` | Each `Objects` has its own `RequestLimiter` and pool. |
 | `test_a_range_whose_body_trickles_is_asked_for_again` | `RequestLimiter::hedged` covers only the wait for headers. |
-| `test_senders_send_no_sample_again_under_a_low_peer_rate` | An owner is silent to all callers while its pacer pays for one large block. |
-| `test_a_paused_owner_of_long_samples_is_given_up_after_8_s` | `lags_too_far` grants the time for all open requests, though none of their bytes arrives. |
-| `test_packets_are_large_again_once_a_paused_owner_is_back` | Small packets are asked for with every peer that is given up, and never lapse. |

@@ -41,6 +41,8 @@ enum Hindrance {
     BusyUntil(Time),
     /// Until then, the taker's own cap lets it ask for nothing.
     IdleUntil(Time),
+    /// Another caller has just asked for so many samples at once.
+    Rival(u64),
     /// Each of the server's answers is withheld, and it says that it is at its cap.
     NeverAnswers,
 }
@@ -88,6 +90,20 @@ fn copy_despite(
 
     if let (Hindrance::IdleUntil(until), Some(cap)) = (hindrance, taker_cap) {
         taker.peers.pacer.charge(Time::ZERO, until.as_secs() * cap / 8);
+    }
+
+    if let Hindrance::Rival(count) = hindrance {
+        let (run, out) = (Default::default(), &mut Outbox::default());
+        let request = ToPeer::Send { samples: (0..count).map(SampleId).collect(), stripe: 0 };
+        for word in [ToPeer::Hello { run, exchange: None }, request] {
+            let (body, mut tasks) = (message::encode(&word).slice(LENGTH_BYTES..), Vec::<Task>::new());
+            server.receive(Time::ZERO, LinkId(0), &body, Some(run), None, out);
+            server.poll(Time::ZERO, None, &owner.cache, &mut Default::default(), &mut tasks, out);
+            for task in tasks {
+                let Done::Serve(done) = task.run(&owner.disk) else { panic!("not the server's task") };
+                server.finish(Time::ZERO, done, out);
+            }
+        }
     }
 
     let (mut now, mut answers, mut unanswered) = (Time::ZERO, Vec::new(), Vec::new());
@@ -183,10 +199,11 @@ fn under_a_low_cap_nobody_gives_up_on_a_healthy_owner() {
     }
 }
 
-/// Each block takes the owner's cap for a minute, in which its other callers get nothing.
+/// The rival's answer takes the owner's cap for 14 s.
 #[test]
 fn an_owner_whose_cap_is_taken_by_another_callers_block_is_waited_for() {
-    assert_eq!(copy(1, 4_000_000, Some(1_000_000), Some(500_000)).len(), 4);
+    let answers = copy_despite(Hindrance::Rival(700), 700, 1000, Some(400_000), Some(400_000));
+    assert!(answers[0].at >= Time::from_secs(14));
 }
 
 #[test]
