@@ -25,21 +25,26 @@ So one path must also end in the other, and the two readings must differ. Under 
 
 ## A new name and a new reading
 
-If both a file's name and its reading have changed, neither bytes nor times tie its rows to the old ones. We take it for another file, and [lose takedowns](bugs/changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md).
+If both a file's name and its reading have changed, neither bytes nor times tie its rows to the old ones. That [lost takedowns](bugs/changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md).
 
-We tried this rule in 40fccc55a, and undid it. If a file with a taken-down row has gone, and one of its size has come that is read in another way, that row is unclear. `index` reads the new file with the old one's path, columns and types, and compares the row's hash.
+**The rule** is in `renamed_files.rs`, and only `index` applies it. A new file is a former one that has gone if it has its size and, read with the former one's path, columns and types, gives every one of its rows. `index` then repeats the takedown on the new manifest. A row whose new bytes are common gets a blank mark, which binds only its id there, and each later `index` proves it again from the first takedown.
+
+We first tried another rule in 40fccc55a, and undid it. If a file with a taken-down row has gone, and one of its size has come that is read in another way, that row is unclear. `index` reads the new file with the old one's path, columns and types, and compares the row's hash.
 
 | option | outcome |
 |---|---|
 | Mark each row's new bytes | Built first, and kept, since it also finds copies in new shards. It cannot mark common bytes, and needs an `index` between the two changes |
-| A takedown that binds a row and no bytes | Not built. Rows would be lost if `index` died before writing it, and for a takedown that is made later, on another manifest |
+| A takedown that binds a row and no bytes | Chosen, for common bytes. An `index` that dies before writing it must be repeated, as for any new mark |
 | Follow files from each manifest to the next | Not built. It needs every manifest in between, and under narrow columns different files look equal |
 | A hash of each file in the manifest | Not built. Stored manifests have none, and `--columns` reads only a part of a file |
 | Unclear, until `index` has read the file | Built, and undone. See below |
+| Keep what `index` found in the notes `found-*` | Not built. A lost note would then cost a takedown, and not just time |
 
 **Our wrong guess** was that equal sizes are rare, and that readings seldom differ. Rows of a fixed length give all files one size, and each partition's value makes another reading. So a rolling window of days [stopped jobs](bugs/changes/a-new-partitions-takedown-stopped-a-job.md), since a job on a former manifest cannot have its files read. One equal row [passed for a whole file](bugs/changes/index-took-down-a-new-partitions-row.md). And 60 new files were read 61 times, in 16.7 s against 0.5 s.
 
-To compare all rows would mend the wrong answer, but not the stopped job. A rule with no guess needs a hash of each file in the manifest.
+Today's rule compares all rows, so one equal row proves nothing. It stops at the first row that differs. And it leaves no row unclear, so it stops no job.
+
+**Left.** A job on a former manifest misses a takedown that is made on a later one, in such a file. Nothing reads the corpus at that time. To close that needs a hash of each file in the manifest.
 
 ## Manifests of 0.3.0
 

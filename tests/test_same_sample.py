@@ -161,10 +161,57 @@ def test_a_row_whose_new_bytes_are_common_stays_down_in_a_renamed_file(
     output_of(*index)
     take_down(manifest, ["0.parquet#1"])
     output_of(*index, "--columns", "year")
-    (folder / "0.parquet").rename(folder / "2.parquet")
+    for before, shard in (0, 2), (2, 3):
+        (folder / f"{before}.parquet").rename(folder / f"{shard}.parquet")
+        output_of(*index, "--columns", "year")
+        assert visible(folder, manifest, columns=["year"]) == all_rows(1, shard) - {f"{shard}.parquet#1"}
+    save(folder / "2.parquet", has_a_null=False)
     output_of(*index, "--columns", "year")
+    assert visible(folder, manifest, columns=["year"]) == all_rows(1, 2, 3) - {"3.parquet#1"}
+
+
+@pytest.mark.parametrize("flags", [["--columns", "text"], ["--columns", "year"], []])
+def test_a_row_stays_down_if_one_index_sees_a_new_name_and_a_new_reading(
+    folder: Path, take_down: TakeDown, flags: list[str]
+) -> None:
+    """With no flag, the new shard changes the type of the old one's years."""
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(folder / "0.parquet")
+    output_of(*index)
+    take_down(manifest, ["0.parquet#2"])
+    (folder / "0.parquet").rename(folder / "2.parquet")
+    save(folder / "1.parquet", has_a_null=False)
+    output_of(*index, *flags)
+    assert visible(folder, manifest, columns=flags[1:]) == all_rows(1, 2) - {"2.parquet#2"}
+
+
+@pytest.mark.parametrize("source", ["", "web/"])
+def test_a_row_stays_down_in_a_partition_that_is_renamed(
+    folder: Path, take_down: TakeDown, source: str
+) -> None:
+    manifest = folder.with_name("job")
+    index = ["index", f"--source=web={folder}" if source else folder, "--manifest", manifest]
+    keys = save_days(folder, 1, 2)
+    output_of(*index)
+    take_down(manifest, [f"{source}day=1/0.parquet#1"])
+    (folder / "day=1").rename(folder / "day=7")
+    output_of(*index)
+    left = {source + it.replace("day=1", "day=7") for it in keys - {"day=1/0.parquet#1"}}
+    assert visible({"web": folder} if source else folder, manifest) == left
+
+
+def test_a_former_manifest_has_a_hole_for_a_row_that_was_taken_down_under_a_new_name_and_reading(
+    folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(folder / "0.parquet")
+    output_of(*index)
+    (folder / "0.parquet").rename(folder / "1.parquet")
+    former = output_of(*index, "--columns", "text").split("give it --manifest ")[1].split()[0]
+    take_down(manifest, ["1.parquet#2"])
+    (folder / "1.parquet").rename(folder / "0.parquet")
     with bug_shows():
-        assert visible(folder, manifest, columns=["year"]) == all_rows(1, 2) - {"2.parquet#1"}
+        assert visible(folder, Path(former)) == all_rows(0) - {"0.parquet#2"}
 
 
 def all_rows(*shards: int) -> set[str]:

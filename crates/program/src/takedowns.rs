@@ -4,7 +4,7 @@
 use std::{collections::HashSet, env, path::Path, slice};
 
 use anyhow::{Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, quoted};
+use reshuffle_corpus::{CorpusError, Location, Manifest, Patience, Takedown, TakenSamples, quoted};
 use reshuffle_plan::{
     JobSpec, SampleId,
     grid::{Addition, SampleSet, TakenDrops},
@@ -326,13 +326,19 @@ impl Takedowns {
         note_all(&self.all(), whole, &self.home)
     }
 
-    /// Repeats on this new manifest the takedowns of rows that it reads as other bytes, so that later ones know those too.
-    pub fn mark_new_bytes(&mut self, whole: &Manifest) -> Result<()> {
+    /// Repeats on this new manifest of the `corpus` the takedowns of rows that it reads as other bytes. Later manifests
+    /// then know those too, and this one knows the rows whose files were renamed as well.
+    pub fn mark_new_bytes(&mut self, whole: &Manifest, corpus: &Location) -> Result<()> {
         let found =
             Vec::from_iter(find_all(&self.all(), whole, &self.home, &[])?.into_iter().map(|it| it.samples));
-        let unmarked = Takedown::unmarked_among(&self.all(), whole, &SampleSet::union(&found))?;
-        if !unmarked.is_empty() {
-            self.add_as(Takedown::repeating, whole, &unmarked)?;
+        let (down, open) = (SampleSet::union(&found), |digest| open_by_digest(&self.home, digest));
+        let renamed = Takedown::find_in_renamed_files(&self.all(), whole, &down, corpus, &open)?;
+        let unmarked = Takedown::unmarked_among(&self.all(), whole, &SampleSet::union([&down, &renamed]))?;
+        let common = renamed.retaining(|&id| !unmarked.has(id));
+        for (make, samples) in [(Takedown::repeating as Make, unmarked), (Takedown::only_here, common)] {
+            if !samples.is_empty() {
+                self.add_as(make, whole, &samples)?;
+            }
         }
         Ok(())
     }

@@ -54,7 +54,7 @@ pub fn run(args: Args) -> Result<()> {
         if let Err(error) = takedowns.carry_over_to(&manifest) {
             logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
         }
-        takedowns.mark_new_bytes(&manifest).with_context(|| {
+        takedowns.mark_new_bytes(&manifest, &corpus.location).with_context(|| {
             format!("{place} is written, but its takedowns lack the new bytes of their rows; run this again")
         })?;
         let down = takedowns.apply_to(&manifest).with_context(|| format!("no job can use {place} yet"))?;

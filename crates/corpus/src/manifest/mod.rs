@@ -8,6 +8,7 @@ mod mixed;
 mod parts;
 mod paths;
 mod read;
+mod renamed_files;
 mod sameness;
 mod scan;
 mod shared;

@@ -12,7 +12,7 @@ use super::{
     parts::{Span, key_under},
     read::{Manifest, batches_of_ids},
 };
-use crate::{CorpusError, formats::Partitioning};
+use crate::{CorpusError, formats::Partitioning, source::File};
 
 /// What a manifest knows a sample by.
 #[derive(Clone, Copy)]
@@ -33,11 +33,37 @@ pub struct Traits<'a> {
 /// Where a staged sample was cut from.
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
-    file: &'a StagedFile,
+    /// The source's name, if the corpus is a mixture.
+    pub source: Option<&'a str>,
+    pub files: &'a Files,
+    pub file: &'a StagedFile,
     /// A hash of all that its bytes depend on besides the file, such as the types that other files have settled.
     reading: u64,
     /// A hash of the file's size, and of the sample's number or name there.
     pub place: u64,
+}
+
+impl<'a> Row<'a> {
+    /// Tells its file from the others of its manifest.
+    pub fn file_id(&self) -> (Option<&'a str>, &'a [u8]) {
+        (self.source, &self.file.file.path)
+    }
+
+    pub fn is_read_unlike(&self, other: &Row) -> bool {
+        self.reading != other.reading
+    }
+}
+
+/// As [`Row::place`]. `name` is what follows the file's path in the sample's key.
+pub fn place_in(files: &Files, file: &StagedFile, name: &[u8]) -> u64 {
+    // Another window gives a number other tokens.
+    let window = files.selection.window.map_or(0, |it| u64::from(it.tokens.get()) << 40);
+    XxHash3_64::oneshot_with_seed(file.file.stamp.bytes ^ window, name)
+}
+
+/// As [`Traits::stored`].
+pub fn start_of(hash: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(hash.as_chunks().0[0])
 }
 
 #[derive(PartialEq, Eq)]
@@ -59,7 +85,7 @@ impl Traits<'_> {
             return Likeness::Other;
         };
         let [one, another] = [ours, theirs].map(|it| &it.file.file);
-        if ours.reading != theirs.reading && may_be_one_path(&one.path, &another.path) {
+        if ours.is_read_unlike(&theirs) && may_be_one_path(&one.path, &another.path) {
             let is_unchanged = one.stamp == another.stamp && !one.stamp.version.is_empty();
             return if is_unchanged { Likeness::Same } else { Likeness::Unclear };
         }
@@ -99,6 +125,13 @@ impl<'a> Samples<'a> {
 
     pub fn has_rows(&self) -> bool {
         self.spans.iter().any(|it| !it.1.is_empty())
+    }
+
+    /// Whether it has a file of that name and size, in that source. The row may be of another manifest.
+    pub fn has_the_file_of(&self, row: &Row) -> bool {
+        let File { path, stamp, .. } = &row.file.file;
+        let mut sources = self.spans.iter().filter(|it| it.0.source == row.source);
+        sources.any(|it| it.1.get(&path[..]).is_some_and(|it| it.0.file.stamp.bytes == stamp.bytes))
     }
 
     pub fn all_ids(&self) -> Range<u64> {
@@ -145,7 +178,7 @@ impl<'a> Samples<'a> {
             Some(name) => XxHash3_64::oneshot(&key_under(name, &entry.key)),
             None => XxHash3_64::oneshot(&entry.key),
         };
-        let stored = u64::from_le_bytes(entry.hash.as_chunks().0[0]);
+        let stored = start_of(&entry.hash);
         let content = match (entry.uncompressed_size, entry.uncompressed_hash) {
             (None, _) => Some(stored),
             (_, Some(hash)) => Some(u64::from_le_bytes(hash)),
@@ -154,13 +187,8 @@ impl<'a> Samples<'a> {
         let row = entry.place.as_ref().and_then(|place| {
             let (path, name) = entry.key.split_at(place.path_bytes);
             let &(file, reading) = rows.get(path)?;
-            // Another window gives a number other tokens.
-            let window = match span.manifest.origin() {
-                Origin::Files(files) => files.selection.window.map(|it| u64::from(it.tokens.get()) << 40),
-                _ => None,
-            };
-            let seed = file.file.stamp.bytes ^ window.unwrap_or(0);
-            Some(Row { file, reading, place: XxHash3_64::oneshot_with_seed(seed, name) })
+            let Origin::Files(files) = span.manifest.origin() else { return None };
+            Some(Row { source: span.source, files, file, reading, place: place_in(files, file, name) })
         });
         Traits {
             id,

@@ -1,5 +1,5 @@
 //! A takedown binds bytes: in any manifest it has the samples with the bytes that were taken down, and the same
-//! rows of unchanged files, however those are read.
+//! rows of the same files, however those are named and read.
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use reshuffle_plan::{SampleId, grid::SampleSet};
@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     read::Manifest,
+    renamed_files::rows_again,
     sameness::{Likeness, Samples, Traits},
 };
-use crate::CorpusError;
+use crate::{CorpusError, Location};
 
 const MARK_BYTES: usize = 16;
 
@@ -47,13 +48,16 @@ impl TakenSamples {
 }
 
 /// Hashes of a sample's key and of its bytes before compression. In [`Takedown::repeating`], the key's bits are inverted.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Mark {
     key: u64,
     content: u64,
 }
 
 impl Mark {
+    /// See [`Takedown::only_here`].
+    const BLANK: Self = Self { key: 0, content: 0 };
+
     fn of(sample: &Traits) -> Self {
         Self { key: sample.key, content: sample.content.unwrap_or(sample.stored) }
     }
@@ -105,6 +109,11 @@ impl Takedown {
     /// For samples that are down already, and have new bytes. Nobody has named their keys, so those cast no doubt.
     pub fn repeating(whole: &Manifest, samples: SampleSet) -> Result<Self, CorpusError> {
         Self::marking(whole, samples, |it| Mark { key: !it.key, ..Mark::of(it) })
+    }
+
+    /// For rows of renamed files whose new bytes other samples have too. It has no sample of any other manifest.
+    pub fn only_here(whole: &Manifest, samples: SampleSet) -> Result<Self, CorpusError> {
+        Self::marking(whole, samples, |_| Mark::BLANK)
     }
 
     fn marking(whole: &Manifest, samples: SampleSet, mark: fn(&Traits) -> Mark) -> Result<Self, CorpusError> {
@@ -219,7 +228,29 @@ impl Takedown {
                 ..it
             }),
         };
-        Ok(self.marks().into_iter().map(taken).collect())
+        Ok(self.marks().into_iter().map(taken).filter(|it| it.mark != Mark::BLANK).collect())
+    }
+
+    /// The samples of the `whole` manifest that are not `down`, though they are taken-down rows: their files have other
+    /// names by now, and are read in another way. It reads any file of the `corpus` that may be such a one.
+    pub fn find_in_renamed_files(
+        takedowns: &[&Self],
+        whole: &Manifest,
+        down: &SampleSet,
+        corpus: &Location,
+        open: OpenByDigest,
+    ) -> Result<SampleSet, CorpusError> {
+        let (now, mut found) = (Samples::of(whole), Vec::new());
+        let digests = FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest));
+        for digest in digests.into_iter().filter(|&it| it != whole.digest() && now.has_rows()) {
+            let Some(own) = open(digest)? else { continue };
+            let (former, mut rows) = (Samples::of(&own), Vec::new());
+            for it in takedowns.iter().filter(|it| it.manifest == digest) {
+                rows.extend(it.taken(0, Some(&former))?.into_iter().filter_map(|it| it.traits));
+            }
+            found.extend(rows_again(&rows, &former, &now, down, corpus)?);
+        }
+        Ok(found.into_iter().collect())
     }
 
     /// Those of these samples of the `whole` manifest that are `down` only by their rows, and that marks of their bytes
