@@ -31,7 +31,7 @@ All broken members are told at once, if the job can do without all of them. If i
 Seeds from 16,000,000,000 break one worker, two, half of them or the corpus, for up to 90 s. Nobody may be told early, or if the job could not spare it, and in a calm job a dead disk must be told.
 The round `breaks_down` of the check of promises does that to real workers, and passed under each transport.
 
-One seed showed a limit. Three of five workers were cut off, but two of those happened to have their slices, so the third was told to leave though the job stalled an epoch later. The master cannot know that, and the judge now demands only that those who are told are cut off, and a minority.
+One seed showed a limit. Three of five workers were cut off, but two of those happened to have their slices, so the third was told to leave though the job stalled an epoch later. We took that for a limit and loosened the judge, [wrongly](bugs/masters/a-minority-left-for-no-gain.md).
 
 Of 60 seeds, 7 catch a master that tells a machine which the job cannot spare, 19 one that tells it after 5 s, and 1 a worker that reports no breakdown. The check of promises catches the second too.
 

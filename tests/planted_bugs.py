@@ -379,7 +379,7 @@ BUGS = TAKEDOWN_BUGS | {
     ],
     "tell a broken machine to leave that the job cannot spare": [
         (BREAKDOWNS, "&& can_do_without() {", "&& (can_do_without() || true) {"),
-        ("master/src/motions.rs", "has_warm_quorum_without(&names)", "has_warm_quorum_without(&[])"),
+        ("master/src/motions.rs", "without(&self.director.ailing_members())", "without(&[])"),
     ],
     "tell a broken machine to leave without trying the other disks": [(BREAKDOWNS, "from_secs(10)", "MAX")],
     "count anew against a broken machine whenever a trainer asks again": [

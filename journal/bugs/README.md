@@ -379,6 +379,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A standby repeated a launch that a silent master had begun](masters/a-standby-repeated-a-launch.md)
 - [A change of members that had given up undid a later one](masters/a-delayed-change-undid-a-later-one.md)
 - [A master that hung up could crash etcd](masters/a-master-could-crash-etcd.md)
+- [A minority was told to leave, though most workers reached no sender](masters/a-minority-left-for-no-gain.md)
 
 ## Launches
 

@@ -325,7 +325,7 @@ impl Master {
             self.director.count_silence(now, elapsed, self.could_evict());
             self.director.count_holdups(now, elapsed);
             if self.director.count_breakdowns(now, elapsed, &self.dispensable_broken_members(now)) {
-                // Each worker saves its promise for the ballot that follows.
+                // Each worker saves its promise for the ballot that follows, and pings its senders or relays.
                 self.council.give_up();
             }
         }

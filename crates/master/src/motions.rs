@@ -249,7 +249,8 @@ impl Master {
     pub(crate) fn dispensable_broken_members(&self, now: Time) -> Vec<String> {
         let names =
             if self.council.is_leading() { self.director.members_in_the_way(now) } else { Vec::new() };
-        if !names.is_empty() && self.council.has_warm_quorum_without(&names) { names } else { Vec::new() }
+        let has_a_quorum = || self.council.has_warm_quorum_without(&self.director.ailing_members());
+        if !names.is_empty() && has_a_quorum() { names } else { Vec::new() }
     }
 
     /// The members that have been silent for too long, or why they must stay.

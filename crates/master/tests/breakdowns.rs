@@ -72,6 +72,17 @@ fn a_machine_stays_if_the_others_could_not_go_on_without_it() {
 }
 
 #[test]
+fn a_machine_stays_if_the_rest_would_need_workers_that_reach_no_sender() {
+    for (blind, told) in [(1, 1), (2, 0)] {
+        let mut job = break_down(Job::running(5, 1), &[4], DEAD_DISK);
+        for worker in &mut job.workers[..blind] {
+            worker.disk.breakdown = Some(Breakdown { cause: BreakdownCause::Unreachable, ..DEAD_DISK });
+        }
+        assert_eq!(leavers_after(&mut job, 60).len(), told);
+    }
+}
+
+#[test]
 fn a_masters_own_pause_does_not_count() {
     let mut job = break_down(Job::running(3, 1), &[2], DEAD_DISK);
     job.run_for(5);

@@ -69,15 +69,12 @@ impl World {
                 continue;
             }
             for other in self.scenario.nodes().into_iter().filter(|it| !matches!(it, Host::Master(_))) {
-                self.network.cut(Host::Worker(victim), other, ends);
-                self.network.cut(other, Host::Worker(victim), ends);
+                self.network.wall_off(Host::Worker(victim), other, ends);
             }
         }
         let is_minority = 2 * victims.len() < workers;
         mark!("half of the workers or more break down", !is_minority && lasts == OUTAGE);
-        // A blind worker that happens to have its slice is not known to be broken, so some of a majority may be told.
-        let names =
-            victims.iter().filter(|_| is_minority || is_blind).map(|&it| Host::Worker(it).to_string());
+        let names = victims.iter().filter(|_| is_minority).map(|&it| Host::Worker(it).to_string());
         let dispensable = BTreeSet::from_iter(names);
         // A blind worker may go on for as long as its disk happens to hold what it needs.
         let is_certain = self.scenario.faults.iter().all(|fault| *fault == Fault::Breakdown)

@@ -84,6 +84,8 @@ pub struct Network {
     lanes: Vec<[Lane; 2]>,
     /// By (from, to).
     cut_until: BTreeMap<(Host, Host), Time>,
+    /// See [`Self::wall_off`].
+    walled_until: BTreeMap<(Host, Host), Time>,
     longest_delay: Duration,
     random: Random,
 }
@@ -92,7 +94,13 @@ impl Network {
     const LOCAL_DELAY: Duration = Duration::from_micros(50);
 
     pub fn new(longest_delay: Duration, random: Random) -> Self {
-        Self { lanes: Vec::new(), cut_until: BTreeMap::new(), longest_delay, random }
+        Self {
+            lanes: Vec::new(),
+            cut_until: BTreeMap::new(),
+            walled_until: BTreeMap::new(),
+            longest_delay,
+            random,
+        }
     }
 
     pub fn connect(&mut self, host: Host, peer: Host) -> End {
@@ -120,7 +128,7 @@ impl Network {
 
     /// The next packet, or else when to try again.
     pub fn arrive(&mut self, now: Time, at: End) -> Result<Option<Packet>, Time> {
-        let cut_until = self.cut_until.get(&(at.peer, at.host)).copied().unwrap_or_default();
+        let cut_until = self.end_of_cut(at.peer, at.host);
         let lane = self.lane(at);
         match cut_until.max(lane.stalled_until) {
             until if now < until => Err(until),
@@ -149,8 +157,18 @@ impl Network {
         self.cut_until.insert((from, to), until);
     }
 
+    /// A cut both ways, which a later and shorter one does not end.
+    pub fn wall_off(&mut self, one: Host, other: Host, until: Time) {
+        self.walled_until.extend([((one, other), until), ((other, one), until)]);
+    }
+
     pub fn is_cut(&self, now: Time, from: Host, to: Host) -> bool {
-        self.cut_until.get(&(from, to)).is_some_and(|&until| now < until)
+        now < self.end_of_cut(from, to)
+    }
+
+    fn end_of_cut(&self, from: Host, to: Host) -> Time {
+        let [cut, wall] = [&self.cut_until, &self.walled_until].map(|it| it.get(&(from, to)).copied());
+        cut.max(wall).unwrap_or_default()
     }
 
     fn lane(&mut self, to: End) -> &mut Lane {

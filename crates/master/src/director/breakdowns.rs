@@ -12,9 +12,9 @@ use super::{Director, callers::WorkerSlot};
 
 /// A worker takes up to 30 s to notice a breakdown, and its `run` looks every 5 s. So the machine is gone within 90 s.
 const LEAVE_AFTER: Duration = Duration::from_secs(50);
-/// A worker that has its slice writes nothing, and so cannot know that its disk is dead too. It is made to write this
-/// long into the count, which leaves it the 30 s that it takes to call a disk hung.
-const TRY_ALL_DISKS_AFTER: Duration = Duration::from_secs(10);
+/// A worker that has its slice neither writes nor fetches, and so cannot know that it is broken too. It is made to try
+/// its disk and its senders this long into the count, which leaves it the 30 s that it takes to give up on either.
+const TRY_ALL_AFTER: Duration = Duration::from_secs(10);
 
 impl Director {
     /// The broken members, if the job waits for them, all else is well, and the rest could hold the corpus.
@@ -32,8 +32,17 @@ impl Director {
         let is_all_else_well = self.members().all(|(_, slot)| !slot.is_gone(now))
             && others.all(|(_, slot)| slot.report.as_ref().is_some_and(|report| !report.is_blocked))
             && self.senders().any(|(_, report)| report.problem.is_none());
-        let can_do_without = || self.lack_of_members(&names).or_else(|| self.lack_of_disk(&names)).is_none();
+        let can_do_without = || {
+            let all = self.ailing_members();
+            self.lack_of_members(&all).or_else(|| self.lack_of_disk(&all)).is_none()
+        };
         if holds_up && is_all_else_well && can_do_without() { names } else { Vec::new() }
+    }
+
+    /// The broken members, and those that will be as soon as they need a sample. The job cannot count on either.
+    pub fn ailing_members(&self) -> Vec<String> {
+        let ails = |slot: &WorkerSlot| slot.report.as_ref().is_some_and(|it| it.breakdown.is_some());
+        self.members().filter(|(_, slot)| ails(slot)).map(|(name, _)| name.clone()).collect()
     }
 
     /// A worker that reaches no sender is not broken while it has all that it needs.
@@ -44,7 +53,7 @@ impl Director {
     }
 
     /// Counts the time since the last call against these members. Any other keeps its count until it is mended, since
-    /// trainers that ask again and again are not waiting in between. Returns whether every disk should now be tried.
+    /// trainers that ask again and again are not waiting in between. Returns whether all should now be tried.
     pub fn count_breakdowns(&mut self, now: Time, elapsed: Duration, in_the_way: &[String]) -> bool {
         let mut is_time_to_try = false;
         for (name, slot) in &mut self.workers {
@@ -52,7 +61,7 @@ impl Director {
             let before = if is_broken { slot.in_the_way_for } else { Duration::ZERO };
             slot.is_in_the_way = in_the_way.binary_search(name).is_ok();
             slot.in_the_way_for = if slot.is_in_the_way { before + elapsed } else { before };
-            is_time_to_try |= before < TRY_ALL_DISKS_AFTER && slot.in_the_way_for >= TRY_ALL_DISKS_AFTER;
+            is_time_to_try |= before < TRY_ALL_AFTER && slot.in_the_way_for >= TRY_ALL_AFTER;
             if before < LEAVE_AFTER && slot.in_the_way_for >= LEAVE_AFTER {
                 self.log.note(
                     &self.state,

@@ -58,8 +58,11 @@ impl Worker {
         }
         // After the report, so that the master knows of any request that was taken back before the vote.
         if let Some(vote) = self.record.take_vote(self.spec.is_some()) {
-            if let FromHolder::Saved(ballot) = vote {
-                self.trainers.record_check.note_vote(ballot);
+            match vote {
+                FromHolder::Saved(ballot) => self.trainers.record_check.note_vote(ballot),
+                // A master begins a ballot anew to learn who is broken. Saving the promise has tried the disk.
+                FromHolder::Promised { .. } => self.receiver.upstream.try_the_links(),
+                FromHolder::Record(_) | FromHolder::Present => {}
             }
             self.master.send(&ToMaster::Vote(vote), out);
         }

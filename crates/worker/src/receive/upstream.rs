@@ -60,6 +60,8 @@ pub struct Upstream {
     early_start: Option<EarlyStart>,
     /// A read waits for the stream, so quiet links are pinged: one may have been reset without our hearing of it.
     is_read_waiting: bool,
+    /// See [`Self::try_the_links`].
+    tries_the_links: bool,
     /// A release has given this worker a slice.
     has_a_slice: bool,
     ended_on_purpose_up_to: RequestId,
@@ -123,6 +125,7 @@ impl Upstream {
             last_request: 0,
             early_start: None,
             is_read_waiting: false,
+            tries_the_links: false,
             has_a_slice: false,
             ended_on_purpose_up_to: 0,
             first_turn: 0,
@@ -161,6 +164,11 @@ impl Upstream {
 
     pub fn problem(&self, now: Time) -> Option<String> {
         self.links.problem(now)
+    }
+
+    /// Pings each quiet link once, though nothing is awaited from it. Links that are held could not hear the answer.
+    pub fn try_the_links(&mut self) {
+        self.tries_the_links = !self.holds_the_next_stream;
     }
 
     pub fn is_out_of_reach(&self, now: Time) -> bool {
@@ -356,8 +364,10 @@ impl Upstream {
         if let Some(member) = &mut self.member {
             member.join_if_due(now, out);
         }
+        let tries_the_links = mem::take(&mut self.tries_the_links);
         self.links.poll(now, out, hello, |it| {
             self.is_read_waiting
+                || tries_the_links
                 || it.probes.iter().any(Option::is_some)
                 || !it.fetches.is_empty()
                 || matches!(it.label_check, Some((_, None)))
