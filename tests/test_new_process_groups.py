@@ -2,6 +2,7 @@
 
 from functools import partial
 from itertools import chain, islice
+from unittest.mock import patch
 
 import pytest
 import torch.distributed as dist
@@ -9,7 +10,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, run_group, write_corpus
-from reshuffle.torch import Dataset, EpochLoader, Stream, ValidationDataset, ValidationLoader
+from reshuffle.torch import Dataset, EpochLoader, Stream, ValidationDataset, ValidationLoader, _counts
 from reshuffle.torch._group import from_all_ranks
 from test_replicas import key_of, train, with_validation
 
@@ -53,6 +54,31 @@ def test_survivors_are_refused_their_old_loader_and_go_on_exactly_with_a_new_one
     keys = sorted(write_corpus(tmp_path / "even", 96, 200))
     socket = up(1, corpus=tmp_path / "even").socket("w0")
     run_group(tmp_path, partial(go_on_with_fewer_ranks, tmp_path, keys), [socket] * 3)
+
+
+def save_before_and_after_a_restart(folder, rank, socket):
+    """Rank 1 is stopped as it waits in the first save. The store outlasts the group, as torchrun's does."""
+    store = dist.FileStore(str(folder / "store"), 2)
+    _counts.PATIENCE_S = _counts.GLANCE_S = PATIENCE_S / 2
+    for attempt, consumed in enumerate([12, 8]):
+        leave_group()
+        join(folder, f"attempt{attempt}", rank, 2)
+        with patch.object(dist.distributed_c10d, "_get_default_store", lambda: store):
+            (dataset := dataset_at(socket)).set_epoch(0)
+            list(islice(DataLoader(dataset, 4), 3))
+            if attempt:
+                state = dataset.state_dict(consumed=consumed)
+            elif rank:
+                with patch.object(_counts, "wait_until", side_effect=SystemExit), pytest.raises(SystemExit):
+                    dataset.state_dict(consumed=consumed)
+    assert from_all_ranks(state) == [state] * 2
+    (resumed := dataset_at(socket)).load_state_dict(state)
+    resumed.set_epoch(0)
+    assert len(resumed) == len(dataset) - 8
+
+
+def test_a_save_takes_no_count_from_before_a_restart(up, tmp_path):
+    run_group(tmp_path, partial(save_before_and_after_a_restart, tmp_path), [up(1).socket("w0")] * 2)
 
 
 def training_calls(socket):

@@ -15,7 +15,7 @@ import pytest
 import torch.distributed as dist
 
 import reshuffle
-from cluster import run_group
+from cluster import run_group, wait_until
 from loop_judge import new_loader
 from reshuffle.torch import _listener
 from reshuffle.torch._group import from_all_ranks
@@ -77,6 +77,34 @@ def skip_while_the_other_is_paused(rank, socket):
 
 def test_a_rank_that_was_paused_during_a_skip_hears_of_it_by_its_next_commit(up, tmp_path):
     run_group(tmp_path, skip_while_the_other_is_paused, [up(1).socket("w0")] * 2)
+
+
+def skip_while_the_other_has_no_threads(rank, socket):
+    loader = new_loader(socket, batch_size=4, collate_fn=raising_at(17))
+    loader.set_epoch(0)
+    loader.next_pass_length()
+    if rank == 0:
+        listener, start, refusals = (
+            _listener.Listener.of(loader.dataset._known_group),
+            threading.Thread.start,
+            [],
+        )
+
+        def start_unless_listening(thread):
+            if threading.current_thread() is listener._thread:
+                refusals.append(thread)
+                raise RuntimeError("can't start new thread")
+            start(thread)
+
+        with patch.object(threading.Thread, "start", start_unless_listening):
+            wait_until(lambda: refusals, "the listener to look")
+    dist.barrier()
+    take_steps(loader)
+    assert is_for_one_rank(loader)
+
+
+def test_a_rank_that_was_short_of_threads_still_hears_of_a_skip(up, tmp_path):
+    run_group(tmp_path, skip_while_the_other_has_no_threads, [up(1).socket("w0")] * 2)
 
 
 def restart_on_one_store(folder, rank, socket):

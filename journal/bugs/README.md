@@ -138,6 +138,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A branch read an added source in another order](trainers/a-branch-read-an-added-source-in-another-order.md)
 - [A takedown of dropped samples voided checkpoints in a branch](trainers/a-takedown-of-dropped-samples-voided-checkpoints.md)
 - [Trainers with no process group guessed](trainers/trainers-with-no-group.md)
+- [A save took a count from before a restart](trainers/a-save-took-a-count-from-before-a-restart.md)
+- [A shortage of threads ended a rank's listener](trainers/a-shortage-of-threads-ended-the-listener.md)
 
 ## Corpora and stores
 

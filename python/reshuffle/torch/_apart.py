@@ -10,7 +10,7 @@ import torch.distributed as dist
 from reshuffle import PositionUnknown, Timeout
 from reshuffle._position import Position, Saved
 from reshuffle.torch._dataset import Dataset
-from reshuffle.torch._group import has_process_group
+from reshuffle.torch._group import has_process_group, key_prefix
 from reshuffle.torch._layout import Meaning
 from reshuffle.torch._store import group_store
 from reshuffle.torch._waits import wait_until
@@ -66,7 +66,7 @@ def _exchange(dataset: Dataset[Any], rank: str, own: Position | None, *, waits: 
     if not (dataset._ranks.by_worker and has_process_group()):
         return {}
     with suppress(RuntimeError, Timeout):
-        store, everyone = group_store("reshuffle/loads"), dataset._group or dist.group.WORLD
+        store, everyone = group_store(key_prefix("loads", dataset._group)), dataset._group or dist.group.WORLD
         load = store.add(f"of/{dist.get_rank()}", 1)
         store.set(f"{load}/{dist.get_rank()}", json.dumps([rank, own and asdict(own)]))
         keys = [f"{load}/{it}" for it in dist.get_process_group_ranks(everyone)]

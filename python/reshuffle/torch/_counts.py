@@ -13,6 +13,7 @@ import torch.distributed as dist
 
 from reshuffle import PositionUnknown, Timeout
 from reshuffle.torch import _state
+from reshuffle.torch._group import key_prefix
 from reshuffle.torch._store import group_store
 from reshuffle.torch._waits import wait_until
 
@@ -60,8 +61,7 @@ def _exchange(own: Count, group: "dist.ProcessGroup | None") -> list[Count] | No
     if not own.is_by_steps:
         patience_s = GLANCE_S if came is False else PATIENCE_S
     try:
-        prefix = f"reshuffle/counts/{ranks[0]}-{ranks[-1]}-{len(ranks)}"
-        counts = _meet(group_store(prefix, is_saving=True), own, len(ranks), patience_s)
+        counts = _meet(group_store(key_prefix("counts", group), is_saving=True), own, len(ranks), patience_s)
     except (RuntimeError, Timeout):  # the store has gone with its rank, and this one saves what it can
         counts = None
     _all_came[members] = counts is not None

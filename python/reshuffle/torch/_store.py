@@ -56,8 +56,15 @@ class TimedStore:
                 answer.set_exception(error)
 
         thread = threading.Thread(target=ask, daemon=True)
-        thread.start()
-        thread.join(self.patience_s)
+        try:
+            thread.start()
+        except RuntimeError:
+            if not threading.main_thread().is_alive():  # an exit must not wait for a frozen store
+                raise
+            # Threads are short. Callers would take that error for the store's end.
+            ask()
+        else:
+            thread.join(self.patience_s)
         if not answer.done():
             raise StoreSilent(f"the process group's store has not answered for {self.patience_s:.0f} s")
         if isinstance(error := answer.exception(), dist.DistNetworkError):

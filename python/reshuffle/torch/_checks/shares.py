@@ -18,7 +18,7 @@ import torch.distributed as dist
 from reshuffle._marks import PEEK_BATCHES
 from reshuffle.torch._checks.passes import LOWEST_INDICES, DirectPass, Summary
 from reshuffle.torch._checks.stack import current_framework
-from reshuffle.torch._group import has_process_group
+from reshuffle.torch._group import has_process_group, key_prefix
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._store import group_store
 from reshuffle.torch._waits import wait_until
@@ -45,7 +45,7 @@ class Suspicion:
             dist.get_process_group_ranks(self.group or dist.group.WORLD),
             dist.get_rank(self.group),
         )
-        first, store = own - own % self.ranks, group_store(f"reshuffle/share/{self.occasion}")
+        first, store = own - own % self.ranks, group_store(key_prefix(f"share/{self.occasion}", self.group))
         keys = list(map(str, everyone[first : first + self.ranks][:WINDOW]))
         if len(keys) > 1 and wait_until(lambda: store.check(keys), PATIENCE_S * waits):
             _check_reads(map(store.get, keys), self.ranks)
@@ -100,7 +100,7 @@ class Peers:
         return self.may_be_asked and bool(self.ranks.by_worker) and has_process_group()
 
     def _tell(self, ranks: int, occasion: str, reads: str) -> Suspicion:
-        group_store(f"reshuffle/share/{occasion}").set(str(dist.get_rank()), reads)
+        group_store(key_prefix(f"share/{occasion}", self.group)).set(str(dist.get_rank()), reads)
         return Suspicion(ranks, occasion, self.group)
 
     def _check_on_this_machine(self, occasion: str, reads: str) -> None:
