@@ -34,6 +34,7 @@ def lead(site, host, roles, lie, earlier_jobs=(), flags=()):
             return body[:2], msgpack.unpackb(body[2:-4])
 
         version, arrival = receive()
+        notes = [json.loads(it.read_text()) for it in (site.folder / host).glob("*/launch.json")]
 
         def send(message):
             link.sendall(framed(version, message))
@@ -46,7 +47,8 @@ def lead(site, host, roles, lie, earlier_jobs=(), flags=()):
             send("Alive")
         port = stage["Prepared"]["master_port"] if roles else site.port
         start = {
-            **{name: last[name] for name in ("job", "members", "worker")},
+            **{name: last[name] for name in ("job", "worker")},
+            "members": notes[0]["members"],
             "launch": last["id"] + 1,
             "roles": roles,
             "masters": [{"V4": [LOOPBACK, port]}],

@@ -382,6 +382,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Launches
 
+- [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)
 - [`run` deleted a job unasked](launches/run-deleted-a-job-unasked.md)

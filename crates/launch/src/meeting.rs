@@ -25,6 +25,7 @@ use super::{
     keeper::Signals,
     rendezvous::{
         Attendee, Head, Patience,
+        parcel::HeldRecord,
         protocol::{Arrival, NodeKind, Settings},
     },
     survey::Room,
@@ -80,7 +81,9 @@ impl Launch {
         listener: Option<(Network, u16)>,
         last_heads_command: Option<Vec<u64>>,
     ) -> Result<Meeting> {
-        let mut arrival = Arrival { last_heads_command, ..self.arrival(head.ip())? };
+        let worker = self.folder.last_launch().map(|it| &*it.worker);
+        let (record, parcel) = self.folder.job_record().map(|it| HeldRecord::of(it, worker)).unzip();
+        let mut arrival = Arrival { last_heads_command, record, ..self.arrival(head.ip())? };
         let share = self.offer_a_share(&mut arrival)?;
         arrival.reads_the_store =
             share.is_some() && arrival.settings.automatic_senders > 0 && self.reads_the_store();
@@ -94,7 +97,8 @@ impl Launch {
             let mut machine = Head::new(&arrival, self.place.last_call, &self.place.note_on_count, patience);
             Signals::kept_from_threads(|| reshuffle_threads::spawn(move || _ = network.run(&mut machine)))
         });
-        let attendee = Signals::kept_from_threads(|| Attendee::start(head, arrival, self.security.clone()))?;
+        let attendee =
+            Signals::kept_from_threads(|| Attendee::start(head, arrival, parcel, self.security.clone()))?;
         Ok(Meeting { attendee, head: thread, share })
     }
 
@@ -215,7 +219,8 @@ impl Launch {
             over_ipv6: in_ipv6.find_map(|head| Some((address_towards(head).ok()?, head))),
             may_run,
             last: self.folder.last_launch().cloned(),
-            record: self.folder.job_record().cloned(),
+            record: None,
+            lists: None,
             has_manifest: self.folder.has_the_last_manifest(),
             replaces: self.args.replace,
             wants_a_new_job: self.args.new_job,

@@ -2,6 +2,7 @@
 //! what the head says. The head needs only a worker's credentials, so nothing is deleted or written on its word.
 
 use std::{
+    collections::BTreeMap,
     panic,
     sync::Arc,
     thread::{self, JoinHandle},
@@ -34,6 +35,7 @@ use super::{
     placeholder::Placeholder,
     rendezvous::{
         Attendee,
+        parcel::ParcelId,
         protocol::{
             EarlierJob, FromHead, Job, LastLaunch, NodeKind, Preparation, Recipe, Recorded, Stage, Start,
         },
@@ -55,6 +57,8 @@ const SHOW_DROPS_EVERY: Duration = Duration::from_secs(1);
 struct Findings {
     earlier: Earlier,
     stranger: Stranger,
+    /// The other machines' records that the head has passed on.
+    records: BTreeMap<ParcelId, JobRecord>,
     /// The thread gives `None` if another machine must read the corpus.
     indexing: Option<JoinHandle<Result<Option<Indexed>>>>,
     indexed: Option<Indexed>,
@@ -222,6 +226,9 @@ impl Launch {
             match news {
                 Some(FromHead::ShowDrops(launch, masters)) => {
                     (to_show, to_prepare) = (Some((launch, masters, Instant::now())), None)
+                }
+                Some(FromHead::Record(parcel)) => {
+                    found.records.extend(parcel.open().map(|record| (parcel.id(), record)))
                 }
                 Some(FromHead::Start(start)) => return Ok(Some(*start)),
                 Some(FromHead::Spare(vigil)) => {
@@ -394,6 +401,9 @@ impl Launch {
     ) -> Result<Readiness> {
         let Preparation { roles, earlier_jobs, records, machines, round, disks, .. } = preparation;
         let (request, last) = (self.args.request(), self.folder.last_launch());
+        // The head sends all but the machine's own.
+        let record_of = |id| found.records.get(id).or(self.folder.job_record()).cloned();
+        let records = &Vec::from_iter(records.iter().filter_map(record_of));
         if !roles.reads_the_corpus() {
             return Ok(Readiness::Reached(Stage::Ready));
         }

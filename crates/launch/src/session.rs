@@ -79,8 +79,8 @@ pub struct Session<'a> {
     /// Another machine has its place. Its launcher must not join the others again, so its command gets no time to stop.
     is_displaced: bool,
     /// What the command's ranks have been told.
-    published: Losses,
-    publishing: Option<JoinHandle<Option<Losses>>>,
+    published: Arc<Losses>,
+    publishing: Option<JoinHandle<Option<Arc<Losses>>>>,
     stalls: Stalls,
     fence: Option<Fence>,
     /// With the address of torchrun's store. The head has none, since it keeps its place.
@@ -148,7 +148,7 @@ impl<'a> Session<'a> {
             cause_to_leave: None,
             is_leaving: false,
             is_displaced: false,
-            published: Losses::default(),
+            published: Arc::default(),
             publishing: None,
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,

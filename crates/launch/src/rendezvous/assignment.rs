@@ -9,12 +9,12 @@ use std::{
 
 use reshuffle_node::names::some_of;
 use reshuffle_plan::{JobId, Membership};
-use reshuffle_wire::{control::LaunchId, record::JobRecord};
+use reshuffle_wire::control::LaunchId;
 
-use super::automatic;
 use super::protocol::{
     Arrival, EarlierJob, LastLaunch, NodeKind, Recorded, Released, Rival, Roles, Settings,
 };
+use super::{automatic, parcel::ParcelId};
 
 /// Gives each kind of node to the first machines that have its credentials, or says which are lacking. If the job
 /// `needs_kept_manifests`, only machines that have those read the corpus. Every machine that could run an automatic sender gets
@@ -276,7 +276,8 @@ pub fn earlier_jobs(machines: &[&Arrival]) -> Vec<EarlierJob> {
     }
     // A line that names no corpus would match any.
     let detail = |last: &LastLaunch| last.origin.as_ref().map(|origin| origin.corpus.is_some());
-    let given_up = BTreeSet::from_iter(launches.values().flatten().flat_map(|last| &last.given_up));
+    let given_up = BTreeMap::from_iter(launches.values().flatten().map(|last| (last.id, &last.given_up)));
+    let given_up = BTreeSet::from_iter(given_up.into_values().flatten());
     let mut jobs = Vec::new();
     for held in launches.values() {
         let most = held.iter().filter_map(|last| detail(last)).max();
@@ -292,13 +293,14 @@ pub fn earlier_jobs(machines: &[&Arrival]) -> Vec<EarlierJob> {
 }
 
 /// The latest record of each launch of each run. A trial may go on from a record beside the job itself.
-pub fn records(machines: &[&Arrival]) -> Vec<JobRecord> {
+pub fn records(machines: &[&Arrival]) -> Vec<ParcelId> {
     let mut latest = BTreeMap::new();
     for record in machines.iter().filter(|it| it.last.is_some()).filter_map(|it| it.record.as_ref()) {
         let known = latest.entry((record.run.0, record.number.launch)).or_insert(record);
-        *known = max_by_key(*known, record, |it| it.number);
+        // Of equals the first is taken, whose machine most likely reads the corpus, and so needs none sent.
+        *known = max_by_key(record, *known, |it| it.number);
     }
-    latest.into_values().cloned().collect()
+    latest.into_values().map(|it| it.parcel).collect()
 }
 
 /// Machines that missed a `--new-job` still hold the job that it deleted. A launch resumes the job that most folders

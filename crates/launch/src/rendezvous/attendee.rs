@@ -18,6 +18,7 @@ use super::{
     SILENT_AFTER, TICK,
     awake::AwakeClock,
     head_link::HeadLink,
+    parcel::Parcel,
     protocol::{Arrival, FromHead, Outsiders, Roll, Stage, ToHead},
 };
 
@@ -44,12 +45,18 @@ pub struct Attendee {
 }
 
 impl Attendee {
-    pub fn start(head: SocketAddr, arrival: Arrival, security: Security) -> Result<Self> {
+    /// `record` is the one that the arrival names.
+    pub fn start(
+        head: SocketAddr,
+        arrival: Arrival,
+        record: Option<Parcel>,
+        security: Security,
+    ) -> Result<Self> {
         let ((reports, new_reports), (pass_on, news)) = (mpsc::channel(), mpsc::channel());
         let last_launch = arrival.last.as_ref().map(|last| last.id);
         let mut network = Network::new(security)?;
         let last_heads_command = arrival.last_heads_command.clone();
-        let mut link = HeadLink::new(head, arrival, new_reports, pass_on.clone());
+        let mut link = HeadLink::new(head, arrival, record, new_reports, pass_on.clone());
         reshuffle_threads::spawn(move || {
             // It ends early on credentials that the head does not accept.
             let line = network.run(&mut link).map_or_else(|error| error.to_string(), |exit| exit.to_string());

@@ -1,31 +1,35 @@
 //! What the head knows of each machine that has called it.
 
+use std::collections::BTreeSet;
+
 use reshuffle_corpus::StorePace;
 use reshuffle_node::{LinkId, Time};
 use reshuffle_wire::{
     bounds::{Bounded, SHORT_BYTES},
     control::LaunchId,
-    message::write_control,
 };
 
-use super::protocol::{Arrival, FromHead, Job, Stage, ToHead};
+use super::{
+    parcel::ParcelId,
+    protocol::{Arrival, FromHead, Job, Stage, ToHead},
+};
 
-/// For the lists of workers and of launches. The head keeps only so many [long](Caller::is_long) callers.
-const LISTS_BYTES: usize = 1 << 20;
+/// For a long line, a survey, or a caller's lists. The head keeps only so many [long](Caller::is_long) callers.
+pub const LONG_BYTES: usize = 1 << 20;
 
 impl Bounded for ToHead {
-    fn exempt_bytes(&self, _: usize) -> usize {
-        let mut record = Vec::new();
-        if let Self::Arrive(arrival, _) = self {
-            write_control(&arrival.record, &mut record);
-        }
-        record.len() + LISTS_BYTES
+    fn exempt_bytes(&self, bytes: usize) -> usize {
+        // A parcel is kept only if it was asked for.
+        if let Self::Parcel(_) = self { bytes } else { LONG_BYTES }
     }
 }
 
 /// A machine that is connected.
 pub struct Caller {
     pub arrival: Arrival,
+    /// The lists that its arrival named, and the records that it has or was sent.
+    pub lists: Option<ParcelId>,
+    pub records: BTreeSet<ParcelId>,
     /// The launch that it was in when it called.
     pub launch: Option<LaunchId>,
     pub stage: Stage,
@@ -43,7 +47,7 @@ pub struct Caller {
     pub pace: StorePace,
     /// The caller has the manifests of its last job, and has found that the line gives that up.
     pub gave_up: Option<Job>,
-    /// The sizes of its arrival, and of its last report.
+    /// The sizes of its arrival with its lists, and of its last report.
     pub bytes: [usize; 2],
     pub arrived_at: Time,
     pub heard_at: Time,
@@ -52,6 +56,35 @@ pub struct Caller {
 }
 
 impl Caller {
+    pub fn new(now: Time, mut arrival: Arrival, launch: Option<LaunchId>, bytes: usize) -> Self {
+        arrival.last.take_if(|last| !last.is_sound());
+        // Only a machine that has yet to get a place is judged by its past.
+        arrival.lists.take_if(|_| launch.is_some());
+        Self {
+            lists: arrival.lists,
+            records: arrival.record.iter().map(|it| it.parcel).collect(),
+            launch,
+            stage: Stage::Waiting,
+            stage_since: now,
+            lacks_manifest: false,
+            asks_to_leave: false,
+            has_finished: false,
+            has_shown_drops_to: None,
+            pace: Default::default(),
+            gave_up: None,
+            bytes: [bytes.saturating_add(arrival.lists.map_or(0, |it| it.bytes)), 0],
+            arrived_at: now,
+            heard_at: now,
+            told: None,
+            arrival,
+        }
+    }
+
+    /// Whether the head has its lists.
+    pub fn is_complete(&self) -> bool {
+        self.arrival.lists.is_none()
+    }
+
     pub fn is_long(&self) -> bool {
         self.bytes.iter().any(|&bytes| bytes > SHORT_BYTES)
     }

@@ -20,7 +20,8 @@ use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
     automatic::AutomaticSenders,
     awake::AwakeClock,
-    caller::{Answers, Caller},
+    caller::{Answers, Caller, LONG_BYTES},
+    depot::Depot,
     protocol::{
         Arrival, FromHead, Job, NodeKind, Predecessor, Preparation, Roles, Settings, Stage, Start, ToHead,
         Vigil,
@@ -31,10 +32,13 @@ use super::{
 };
 use crate::place::JobMarks;
 
+const A_RECORD: &str = "another machine to send its copy of the job's record";
 /// How long machines are given to read the last word.
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 /// Machines that are started together call within this of each other.
 const FOLDERS_COME_WITHIN: Duration = Duration::from_secs(5);
+/// Each decision goes over all callers, so a large launch decides less often.
+const TICK_FOR_EACH_CALLER: Duration = Duration::from_micros(200);
 
 pub struct Head {
     /// The incarnation of the head's own machine.
@@ -48,6 +52,7 @@ pub struct Head {
     note_on_count: String,
     patience: Patience,
     callers: BTreeMap<LinkId, Caller>,
+    depot: Depot,
     last_arrival_at: Time,
     phase: Phase,
     lists_again: Cell<bool>,
@@ -75,6 +80,7 @@ impl Head {
             note_on_count: note_on_count.into(),
             patience,
             callers: BTreeMap::new(),
+            depot: Depot::default(),
             last_arrival_at: Time::ZERO,
             phase: Phase::Gathering,
             lists_again: false.into(),
@@ -132,6 +138,39 @@ impl Head {
             self.phase = Phase::Closed(now);
         }
         last_word.unwrap_or(answers)
+    }
+
+    /// Sends an answer, unless the link has carried it. A preparation follows the records that it names.
+    fn tell(&mut self, link: LinkId, mut answer: FromHead, is_heartbeat_due: bool, out: &mut Outbox) {
+        let caller = self.callers.get_mut(&link).expect("only callers are answered");
+        if let FromHead::Prepare(preparation) = &answer {
+            let mut is_whole = true;
+            for &id in &preparation.records {
+                if caller.records.contains(&id) {
+                    continue;
+                }
+                match self.depot.message_with(id) {
+                    Some(message) => {
+                        out.send_parts(link, message.clone(), []);
+                        caller.records.insert(id);
+                    }
+                    None => is_whole = false,
+                }
+            }
+            if !is_whole {
+                answer = FromHead::Wait(A_RECORD.into());
+            }
+        }
+        match (&caller.told, &answer, &self.phase) {
+            (Some(told), ..) if *told == answer => return,
+            // It counts the machines, and so changes with each that comes.
+            (Some(FromHead::Wait(_)), FromHead::Wait(_), _) if !is_heartbeat_due => return,
+            (Some(FromHead::Roll(last)), FromHead::Roll(roll), Phase::Running(running)) => {
+                out.send(link, &FromHead::Roll(running.bulletin().shorten(last, roll)))
+            }
+            _ => out.send(link, &answer),
+        };
+        caller.told = Some(answer);
     }
 
     /// Whether this head's command has changed in what a spare had in common with an earlier head. Other words are the
@@ -196,6 +235,8 @@ impl Head {
         answers: &mut Answers,
     ) -> Result<Option<Running>, String> {
         callers.retain(|(_, caller)| now < caller.heard_at + SILENT_AFTER);
+        // One whose lists are on their way may have the job's latest folder.
+        let awaits_lists = callers.extract_if(.., |(_, caller)| !caller.is_complete()).count() > 0;
         let machines = self.select(callers, answers);
         for (_, Caller { arrival, stage, .. }) in &machines {
             if let Stage::Broken(line) = stage {
@@ -228,10 +269,17 @@ impl Head {
         let stand_ins = stand_ins.filter(|_| machines.iter().any(|(_, caller)| caller.lacks_manifest));
         let first_round = u64::from(stand_ins.is_some()) + 2 * u64::from(self.lists_again.get());
         let mut roles = stand_ins.map_or_else(|| assignment::roles(&arrivals, &self.settings, false), Ok)?;
-        succession::check_no_trial_has_the_name(&as_they_came, &arrivals)?;
-        let given_up = BTreeSet::from_iter(
-            arrivals.iter().flat_map(|it| &it.last).flat_map(|last| &last.given_up).copied(),
-        );
+        if !succession::check_no_trial_has_the_name(&as_they_came, &arrivals, &self.depot)? {
+            answers.extend(machines.iter().map(|(link, _)| (*link, FromHead::Wait(A_RECORD.into()))));
+            return Ok(None);
+        }
+        // The machines that name the same lists remember the same launches.
+        let lasts = |is_wanted: fn(&Arrival) -> bool| {
+            let each = machines.iter().zip(&arrivals).filter(|(_, it)| is_wanted(it));
+            let lasts = each.filter_map(|((_, caller), it)| Some((caller.lists, it.last.as_ref()?)));
+            BTreeMap::from_iter(lasts.map(|(lists, last)| ((lists, last.id), last))).into_values()
+        };
+        let given_up = BTreeSet::from_iter(lasts(|_| true).flat_map(|last| &last.given_up).copied());
         assignment::check_one_job_has_the_name(&as_they_came)?;
         let (earlier_jobs, records) = (assignment::earlier_jobs(&arrivals), assignment::records(&arrivals));
         let round =
@@ -267,10 +315,13 @@ impl Head {
                 (roles.reads_the_corpus(), stuck.clone().filter(|_| must_read(&roles)));
             let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
             let disks = reported.iter().map(|it| it.disk).collect();
-            let remembered =
-                reported.iter().filter_map(|it| it.last.as_ref().filter(|_| it.answers_for_last));
-            let known_launches =
-                remembered.flat_map(|last| last.follows.iter().chain([&last.id])).copied().collect();
+            let remembered = roles.has_first_master().then(|| lasts(|it| it.answers_for_last));
+            let known_launches = remembered
+                .into_iter()
+                .flatten()
+                .flat_map(|last| last.follows.iter().chain([&last.id]))
+                .copied()
+                .collect();
             answers.push((
                 *link,
                 FromHead::Prepare(Preparation {
@@ -295,7 +346,7 @@ impl Head {
                 }),
             ));
         }
-        if awaits_a_survey {
+        if awaits_a_survey || awaits_lists {
             return Ok(None);
         }
         let agreed = agreed_job(&machines, &roles, round);
@@ -479,28 +530,15 @@ impl Machine for Head {
         let now = self.clock.read(now);
         let read = message::decode_head(&body).and_then(|read| bounds::check(&body, read));
         match (read.map(|(message, _)| message), self.callers.get_mut(&link)) {
-            (Ok(ToHead::Arrive(mut arrival, launch)), None) => {
-                arrival.last.take_if(|last| !last.is_sound());
+            (Ok(ToHead::Arrive(arrival, launch)), None)
+                if arrival.lists.is_none_or(|it| it.bytes <= LONG_BYTES) =>
+            {
                 let is_same = |caller: &mut Caller| caller.arrival.incarnation == arrival.incarnation;
                 for (old, _) in self.callers.extract_if(.., |_, caller| is_same(caller)) {
                     out.close(old);
                 }
-                let caller = Caller {
-                    arrival: *arrival,
-                    launch,
-                    stage: Stage::Waiting,
-                    stage_since: now,
-                    lacks_manifest: false,
-                    asks_to_leave: false,
-                    has_finished: false,
-                    has_shown_drops_to: None,
-                    pace: Default::default(),
-                    gave_up: None,
-                    bytes: [body.len(), 0],
-                    arrived_at: now,
-                    heard_at: now,
-                    told: None,
-                };
+                let mut caller = Caller::new(now, *arrival, launch, body.len());
+                self.depot.complete(&mut caller);
                 self.callers.insert(link, caller);
                 if launch.is_none() {
                     self.last_arrival_at = now;
@@ -527,6 +565,7 @@ impl Machine for Head {
             (Ok(ToHead::Finished), Some(caller)) => caller.has_finished = true,
             (Ok(ToHead::HasShownDrops(launch)), Some(caller)) => caller.has_shown_drops_to = Some(launch),
             (Ok(ToHead::Pace(pace)), Some(caller)) => caller.pace = pace,
+            (Ok(ToHead::Parcel(parcel)), Some(_)) => self.depot.receive(parcel, &mut self.callers),
             (outcome, _) => {
                 // A machine of another version reads ours from any answer.
                 if let Err(DecodeError::OtherVersion(_)) = outcome {
@@ -536,12 +575,18 @@ impl Machine for Head {
                 out.close(link);
             }
         }
-        if body.len() > bounds::SHORT_BYTES
+        let has_arrived = |it: &Caller| it.is_long() && it.arrived_at == now;
+        if (body.len() > bounds::SHORT_BYTES || self.callers.get(&link).is_some_and(has_arrived))
             && let Some(extra) = self.long_caller_too_many(now)
         {
             self.callers.remove(&extra);
             out.close(extra);
         }
+    }
+
+    fn receive_part(&mut self, now: Time, link: LinkId, _: usize, _: &mut Outbox) {
+        let now = self.clock.read(now);
+        self.callers.entry(link).and_modify(|it| it.heard_at = now);
     }
 
     fn closed(&mut self, _: Time, link: LinkId, _: &mut Outbox) {
@@ -552,15 +597,15 @@ impl Machine for Head {
         if now < self.decide_at {
             return self.decide_at;
         }
-        self.decide_at = now + TICK;
+        self.decide_at =
+            now + (TICK_FOR_EACH_CALLER * self.callers.len() as u32).clamp(TICK, HEARTBEAT_EVERY);
         let now = self.clock.read(now);
+        let is_heartbeat_due = now >= self.heartbeat_at;
         for (link, answer) in self.decide(now) {
-            let told = &mut self.callers.get_mut(&link).expect("only callers are answered").told;
-            if told.as_ref() != Some(&answer) {
-                out.send(link, told.insert(answer));
-            }
+            self.tell(link, answer, is_heartbeat_due, out);
         }
-        if now >= self.heartbeat_at {
+        self.depot.fetch(now, self.own, &self.callers, out);
+        if is_heartbeat_due {
             self.heartbeat_at = now + HEARTBEAT_EVERY;
             for &link in self.callers.keys() {
                 out.send(link, &FromHead::Alive);

@@ -1,8 +1,12 @@
 //! A machine's link to the head: it dials again and again, and each time says how things stand.
 
 use std::{
+    collections::BTreeMap,
     net::SocketAddr,
-    sync::mpsc::{Receiver, Sender, TryRecvError},
+    sync::{
+        Arc,
+        mpsc::{Receiver, Sender, TryRecvError},
+    },
     time::Duration,
 };
 
@@ -17,7 +21,8 @@ use reshuffle_wire::{
 
 use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK,
-    protocol::{Arrival, FromHead, Outsiders, Stage, ToHead},
+    parcel::{Lists, Parcel, ParcelId},
+    protocol::{Arrival, FromHead, Losses, Outsiders, Roll, Stage, ToHead},
 };
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
@@ -26,6 +31,10 @@ const LONGEST_LINE: usize = 4000;
 pub struct HeadLink {
     head: SocketAddr,
     arrival: Arrival,
+    /// Those that the arrival names.
+    parcels: BTreeMap<ParcelId, Parcel>,
+    /// Those of the last roll.
+    losses: Arc<Losses>,
     launch: Option<LaunchId>,
     /// If not, a stranger at the head's address counts as silence.
     needs_the_head: bool,
@@ -49,15 +58,21 @@ pub struct HeadLink {
 }
 
 impl HeadLink {
+    /// `record` is the one that the arrival names.
     pub fn new(
         head: SocketAddr,
-        arrival: Arrival,
+        mut arrival: Arrival,
+        record: Option<Parcel>,
         new_reports: Receiver<ToHead>,
         pass_on: Sender<FromHead>,
     ) -> Self {
+        let lists = Lists::take_from(&mut arrival);
+        let named = [arrival.lists.zip(lists), arrival.record.as_ref().map(|it| it.parcel).zip(record)];
         Self {
             head,
             arrival,
+            parcels: named.into_iter().flatten().collect(),
+            losses: Arc::default(),
             launch: None,
             needs_the_head: true,
             stage: Stage::Waiting,
@@ -107,6 +122,17 @@ impl Machine for HeadLink {
             Ok(FromHead::Stranger) => FromHead::Abort(ANOTHER_LAUNCH.into()),
             Ok(FromHead::Wait(line)) => FromHead::Wait(printable(&line)),
             Ok(FromHead::Abort(line)) => FromHead::Abort(printable(&line)),
+            Ok(FromHead::Show(id)) => {
+                if let Some(parcel) = self.parcels.get(&id) {
+                    out.send(link, &ToHead::Parcel(parcel.clone()));
+                }
+                FromHead::Alive
+            }
+            Ok(FromHead::Roll(roll)) => {
+                let amended = roll.amendment.as_ref().map(|it| it.apply(&self.losses, &roll.losses).into());
+                self.losses = amended.unwrap_or(roll.losses);
+                FromHead::Roll(Roll { losses: self.losses.clone(), amendment: None, ..roll })
+            }
             Ok(news) => news,
             Err(DecodeError::OtherVersion(other)) => FromHead::Abort(other.to_string()),
             Err(DecodeError::Malformed(_)) => return,
@@ -127,6 +153,13 @@ impl Machine for HeadLink {
             _ => {}
         }
         _ = self.pass_on.send(news);
+    }
+
+    fn receive_part(&mut self, now: Time, link: LinkId, _: usize, _: &mut Outbox) {
+        if self.link == Some(link) && self.answered_link == Some(link) {
+            self.deadline = now + SILENT_AFTER;
+            _ = self.pass_on.send(FromHead::Alive);
+        }
     }
 
     fn closed(&mut self, now: Time, link: LinkId, _: &mut Outbox) {
@@ -159,7 +192,7 @@ impl Machine for HeadLink {
                 Ok(ToHead::Outsiders(workers)) => self.outsiders = Some(workers),
                 Ok(ToHead::AsksToLeave(asks)) => self.asks_to_leave = Some(asks),
                 Err(TryRecvError::Disconnected) => out.fail("this machine has left"),
-                Ok(ToHead::Arrive(..)) | Err(TryRecvError::Empty) => {}
+                Ok(ToHead::Arrive(..) | ToHead::Parcel(_)) | Err(TryRecvError::Empty) => {}
             }
             break;
         }

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `protocol` | the messages |
 //! | `attendee`, `head_link` | a machine's link to the head |
+//! | `parcel`, `depot`, `bulletin`, `runs` | keeping what grows with the job out of the messages of every machine |
 //! | `head`, `caller` | gathering the machines until the launch can start |
 //! | `assignment` | which machine gets which worker's name and which other nodes |
 //! | `fit`, `automatic` | which machines have room for automatic senders, and which of those the launch must begin without |
@@ -18,12 +19,16 @@ mod assignment;
 mod attendee;
 mod automatic;
 mod awake;
+mod bulletin;
 mod caller;
+mod depot;
 mod fit;
 mod head;
 mod head_link;
+pub mod parcel;
 pub mod protocol;
 mod running;
+mod runs;
 mod shares;
 #[cfg(test)]
 mod simulation;

@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::{IpAddr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
@@ -16,11 +17,15 @@ use reshuffle_wire::{
     claim::{Handovers, LaunchClaim},
     control::{JoiningId, LaunchId},
     message::{DecodeError, Message, read_control, write_control},
-    record::JobRecord,
     status::{Indexing, LaunchReport},
 };
 use serde::{Deserialize, Serialize};
 
+use super::{
+    bulletin::Amendment,
+    parcel::{HeldRecord, Parcel, ParcelId},
+    runs,
+};
 pub use crate::last_launch::{EarlierJob, LastLaunch, Recipe, Share};
 use crate::{
     place::{JobMarks, MachineCount},
@@ -46,6 +51,8 @@ pub enum ToHead {
     /// How fast the store serves this machine while it indexes. Only for a head that [takes
     /// progress](Preparation::takes_progress).
     Pace(StorePace),
+    /// Answers [`FromHead::Show`].
+    Parcel(Parcel),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -84,6 +91,10 @@ pub enum FromHead {
     Alive,
     /// Completes "waiting for ...".
     Wait(String),
+    /// The machine is to send a parcel that its arrival names.
+    Show(ParcelId),
+    /// One of the next preparation's [records](Preparation::records), which is not the machine's own.
+    Record(Parcel),
     /// The launch is elastic and has the most machines that it may. This one may wait for a place however long that
     /// takes. Answered by [`Stage::Spare`], and followed by [`Self::Over`] if the launch succeeds without it.
     Spare(Vigil),
@@ -125,7 +136,7 @@ pub struct Preparation {
     pub roles: Roles,
     pub earlier_jobs: Vec<EarlierJob>,
     /// For a machine that reads the corpus: the latest record that the machines have of each run of those jobs.
-    pub records: Vec<JobRecord>,
+    pub records: Vec<ParcelId>,
     /// How many have come, and a number that stands for which. The job follows from what they remember.
     pub machines: usize,
     pub round: u64,
@@ -174,7 +185,9 @@ pub struct Arrival {
     pub may_run: Vec<NodeKind>,
     pub last: Option<LastLaunch>,
     /// Its folder's copy of that job's record.
-    pub record: Option<JobRecord>,
+    pub record: Option<HeldRecord>,
+    /// Present while the other fields have placeholders for their [lists](super::parcel::Lists), as they do on a link.
+    pub lists: Option<ParcelId>,
     /// The machine's folder has the manifests of that job.
     pub has_manifest: bool,
     /// The machine is not ready until that launch is out of the way.
@@ -268,6 +281,7 @@ pub struct Settings {
     pub automatic_senders: usize,
     pub relays: usize,
     /// `--members`
+    #[serde(with = "runs::optional")]
     pub members: Option<Membership>,
     /// The job's name, corpus and flags.
     pub job: Vec<String>,
@@ -407,6 +421,7 @@ pub struct Start {
     /// Present under `--senders auto`.
     #[serde(default)]
     pub job_size: Option<JobSize>,
+    #[serde(with = "runs")]
     pub members: Membership,
     pub masters: Vec<SocketAddr>,
     /// Where the senders answer each other, by their shares. Empty unless they share the corpus. A share that has no sender
@@ -500,14 +515,16 @@ pub struct Roll {
     /// Where other machines reach the head, once any has.
     pub head_address: Option<IpAddr>,
     #[serde(default)]
-    pub losses: Losses,
+    pub losses: Arc<Losses>,
+    /// Present only on a link, if `losses` are not all of them.
+    pub amendment: Option<Amendment>,
     pub handovers: Handovers,
     /// As in [`LaunchClaim`]. It is set only in the roll that comes before the head's last word.
     pub is_clean: bool,
 }
 
 /// The machines whose ranks a collective call would miss. Waiting ranks read this as JSON.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Losses {
     /// Workers whose machines' commands have ended before the launch has, or whose places were given away. Each comes

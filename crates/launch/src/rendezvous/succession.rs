@@ -7,10 +7,14 @@ use std::{
 
 use reshuffle_agreement::{Seat, Voters};
 use reshuffle_node::names::some_of;
-use reshuffle_plan::{JobId, JobSpec};
+use reshuffle_plan::JobId;
 use reshuffle_wire::control::LaunchId;
 
-use super::protocol::{Arrival, Job, LastLaunch, Predecessor};
+use super::{
+    depot::Depot,
+    parcel::HeldRecord,
+    protocol::{Arrival, Job, LastLaunch, Predecessor},
+};
 use crate::fence::rules;
 
 const CLOCKS_AGREE_WITHIN_MS: u64 = 24 * 3600 * 1000;
@@ -23,9 +27,9 @@ const REMEMBERED_LAUNCHES: usize = 1024;
 pub fn without_strangers<'a>(machines: &[&'a Arrival]) -> Vec<Cow<'a, Arrival>> {
     let named = machines.iter().filter_map(|it| it.last.as_ref().filter(|last| last.name().is_some()));
     let named = BTreeMap::from_iter(named.map(|last| (last.id, last)));
-    let is_strange = |last: &LastLaunch| {
-        last.name().is_none() && !named.is_empty() && named.values().all(|it| !it.follows.contains(&last.id))
-    };
+    let followed = BTreeSet::from_iter(named.values().flat_map(|it| &it.follows));
+    let is_strange =
+        |last: &LastLaunch| last.name().is_none() && !named.is_empty() && !followed.contains(&last.id);
     let counted = |&machine: &&'a Arrival| match machine.last.as_ref().is_some_and(is_strange) {
         true => Cow::Owned(Arrival { last: None, ..machine.clone() }),
         false => Cow::Borrowed(machine),
@@ -33,27 +37,46 @@ pub fn without_strangers<'a>(machines: &[&'a Arrival]) -> Vec<Cow<'a, Arrival>> 
     machines.iter().map(counted).collect()
 }
 
-/// Fails if the machines that are not `counted` may well have the job that is to be named, and it has changes.
-pub fn check_no_trial_has_the_name(machines: &[&Arrival], counted: &[&Arrival]) -> Result<(), String> {
+/// Fails if the machines that are not `counted` may well have the job that is to be named, and it has changes. Returns
+/// false while that turns on records which have yet to reach the `depot`.
+pub fn check_no_trial_has_the_name(
+    machines: &[&Arrival],
+    counted: &[&Arrival],
+    depot: &Depot,
+) -> Result<bool, String> {
     let named = Vec::from_iter(
         machines.iter().filter(|it| it.last.as_ref().is_some_and(|last| last.name().is_some())),
     );
-    let has_more_changes = |spec: &JobSpec| {
-        let has_its_corpus =
-            |last: &LastLaunch| last.recipe.as_ref().is_some_and(|it| it.digest == Some(spec.corpus));
-        let has_them =
-            |theirs: &JobSpec| theirs.is_same_job(spec) && spec.changes_beyond(Some(theirs)).is_none();
-        spec.has_changed_corpus()
-            && named.iter().flat_map(|it| &it.last).any(has_its_corpus)
-            && !named.iter().flat_map(|it| &it.record).any(|it| has_them(&it.payload.spec))
-    };
+    let corpora =
+        BTreeSet::from_iter(named.iter().filter_map(|it| it.last.as_ref()?.recipe.as_ref()?.digest));
+    let ours =
+        BTreeMap::from_iter(named.iter().flat_map(|it| &it.record).map(|it| ((it.job.0, it.changes), it)));
     let strangers =
         machines.iter().zip(counted).filter(|(it, counted)| it.last.is_some() && counted.last.is_none());
-    let changed =
-        strangers.filter(|(it, _)| it.record.as_ref().is_some_and(|it| has_more_changes(&it.payload.spec)));
-    let hosts = Vec::from_iter(changed.map(|(machine, _)| &machine.host));
+    let mut changed = Vec::from_iter(strangers.filter_map(|(it, _)| Some((&it.host, it.record.as_ref()?))));
+    changed.retain(|(_, it)| {
+        it.changes != 0 && corpora.contains(&it.corpus) && !ours.contains_key(&(it.job.0, it.changes))
+    });
+    if changed.len() < named.len().max(1) {
+        return Ok(true);
+    }
+    let has_more_changes = |theirs: &HeldRecord| {
+        for own in ours.values().filter(|it| it.job == theirs.job && it.changes != 0) {
+            let (own, theirs) = (depot.open(own.parcel), depot.open(theirs.parcel));
+            if own?.zip(theirs?).is_some_and(|(own, theirs)| theirs.changes_beyond(Some(own)).is_none()) {
+                return Some(false);
+            }
+        }
+        Some(true)
+    };
+    let (mut verdicts, mut hosts) = (BTreeMap::new(), Vec::new());
+    for (host, record) in changed {
+        let verdict =
+            verdicts.entry((record.job.0, record.changes)).or_insert_with(|| has_more_changes(record));
+        hosts.extend(verdict.unwrap_or(false).then_some(host));
+    }
     if hosts.len() < named.len().max(1) {
-        return Ok(());
+        return Ok(verdicts.values().all(Option::is_some));
     }
     Err(format!(
         "the job with this --job is on {}, and an unnamed one that has added or dropped samples is on {}; delete the \

@@ -12,6 +12,7 @@ use reshuffle_wire::{
 };
 
 use super::{
+    parcel::HeldRecord,
     protocol::{
         Arrival, FromHead, Job, LastLaunch, NodeKind, Outsiders, Settings, Stage, Start, ToHead, Vigil, Vote,
     },
@@ -27,6 +28,7 @@ pub fn arrival(number: u64, machines: &str) -> Arrival {
     let own = |number| if number == 0 { [127, 0, 1, 1] } else { [10, 0, 0, number as u8] };
     Arrival {
         record: None,
+        lists: None,
         replaces: false,
         has_manifest: false,
         incarnation: number,
@@ -61,6 +63,11 @@ pub fn arrival(number: u64, machines: &str) -> Arrival {
         released: None,
         rivals: Vec::new(),
     }
+}
+
+pub fn small_record() -> JobRecord {
+    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
+    JobRecord::origin(RunId(1), Decisions::first(None, spec, Membership::numbered(2).unwrap()))
 }
 
 struct Meeting {
@@ -127,7 +134,7 @@ impl Meeting {
 }
 
 /// For a launch of machines 0 to `last`.
-fn prepared(last: u64) -> Stage {
+pub fn prepared(last: u64) -> Stage {
     Stage::Prepared {
         predecessor: None,
         given_up: Vec::new(),
@@ -433,8 +440,7 @@ fn a_machine_that_has_only_its_master_left_outlasts_a_pause() {
 
 #[test]
 fn the_folder_of_a_launch_that_never_took_effect_does_not_keep_out_the_jobs_record() {
-    let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
-    let record = JobRecord::origin(RunId(1), Decisions::first(None, spec, Membership::numbered(2).unwrap()));
+    let (record, _) = HeldRecord::of(&small_record(), None);
     let mut meeting = Meeting::new("1:2");
     meeting.arrive(0);
     for (machine, launch, record) in [(1, 8, None), (2, 7, Some(record))] {
@@ -480,11 +486,25 @@ fn a_machine_may_bring_a_long_record_under_credentials() {
     let members = Membership::new(Vec::from_iter((0..33_000).map(|it| format!("{it:0128}")))).unwrap();
     let spec = JobSpec::of_sizes(SchemeKind::Ring, 2.0, SizeProfile::of(4, |_| 10));
     let record = JobRecord::origin(RunId(1), Decisions::first(None, spec, members));
-    let long = ToHead::Arrive(Arrival { record: Some(record), ..arrival(1, "2") }.into(), None);
+    let (held, parcel) = HeldRecord::of(&record, None);
+    let (id, long) = (held.parcel, ToHead::Parcel(parcel.clone()));
     assert_eq!(access::check(Role::Worker, Role::Worker, &message::encode(&long)[LENGTH_BYTES..]), Ok(()));
     let mut meeting = Meeting::new("2");
     meeting.arrive(0);
+    let last = after(1, 1, Vec::new()).last;
+    meeting.say(1, &ToHead::Arrive(Arrival { record: Some(held), last, ..arrival(1, "2") }.into(), None));
+    meeting.pass(1, &[0, 1], &Stage::Waiting);
+    assert_eq!(meeting.last_word_to(1), Some(FromHead::Show(id)));
+    assert!(matches!(meeting.last_word_to(0), Some(FromHead::Wait(_))));
+    // It takes a minute to cross.
+    for _ in 0..60 {
+        meeting.head.receive_part(meeting.now, LinkId(1), 1, &mut meeting.out);
+        meeting.pass(1, &[0], &Stage::Waiting);
+    }
+    assert_eq!(meeting.last_word_to(1), Some(FromHead::Show(id)));
     meeting.say(1, &long);
+    meeting.pass(1, &[0, 1], &Stage::Waiting);
+    assert!(meeting.words_to(0).any(|word| word == FromHead::Record(parcel.clone())));
     meeting.pass(2, &[0, 1], &prepared(1));
     assert!(meeting.start_of(1).is_some());
 }

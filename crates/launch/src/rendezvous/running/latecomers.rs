@@ -46,8 +46,8 @@ enum Hold {
 impl Participant {
     /// Whether it had been taken into the job. Its `successor` has its folder.
     fn was_a_member(&self, successor: &Arrival) -> bool {
-        let Start { worker, joining, returns, .. } = &self.start;
-        let recorded = successor.record.as_ref().and_then(|it| it.payload.roster.joining_of(worker));
+        let Start { joining, returns, .. } = &self.start;
+        let recorded = successor.record.as_ref().and_then(|it| it.joining);
         self.has_begun || *returns || joining.is_none() || recorded == *joining
     }
 }
@@ -67,7 +67,7 @@ impl Running {
             return Some(FromHead::Abort(line.into()));
         }
         // A newcomer or spare that is itself silent would only take a place from one that can fill it.
-        if now >= caller.heard_at + SILENT_AFTER {
+        if now >= caller.heard_at + SILENT_AFTER || !caller.is_complete() {
             return None;
         }
         let awaited = self.take_in(now, caller).err()?;
@@ -88,9 +88,8 @@ impl Running {
     /// A machine that gets a place brings its drops with its worker. Any other must show them by itself.
     fn may_lack_drops_of(&self, caller: &Caller) -> bool {
         let has_drops = caller.arrival.record.as_ref().is_some_and(|record| {
-            let spec = &record.payload.spec;
             record.number.launch < self.id()
-                && !spec.removals().is_empty()
+                && record.has_drops
                 && caller.arrival.last_launch_of(self.head().start.job.id).is_some()
         });
         has_drops && caller.has_shown_drops_to != Some(self.id()) && !self.is_ending()

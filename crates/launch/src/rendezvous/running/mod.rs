@@ -8,6 +8,7 @@ mod latecomers;
 use std::{
     collections::{BTreeMap, VecDeque},
     net::IpAddr,
+    sync::Arc,
     time::Duration,
 };
 
@@ -19,6 +20,7 @@ use reshuffle_wire::{
 
 use super::{
     SILENT_AFTER,
+    bulletin::Bulletin,
     caller::{Answers, Caller},
     protocol::{Arrival, FromHead, Joining, Losses, NodeKind, Outsiders, Roll, Settings, Stage, Start},
 };
@@ -66,6 +68,7 @@ pub struct Running {
     predecessors: VecDeque<(String, u64)>,
     /// As in [`Roll`].
     head_address: Option<IpAddr>,
+    bulletin: Bulletin,
 }
 
 pub struct Participant {
@@ -149,7 +152,12 @@ impl Running {
             predecessors: VecDeque::new(),
             spares_since: BTreeMap::new(),
             head_address,
+            bulletin: Bulletin::default(),
         }
+    }
+
+    pub fn bulletin(&self) -> &Bulletin {
+        &self.bulletin
     }
 
     pub fn set_outsiders(&mut self, workers: Outsiders) {
@@ -187,7 +195,7 @@ impl Running {
         let has_a_spare = newcomers.iter().any(|(_, it)| it.is_a_spare() && now < it.heard_at + SILENT_AFTER);
         answers
             .extend(newcomers.into_iter().filter_map(|(link, caller)| Some((link, self.meet(now, caller)?))));
-        let losses = self.losses(now);
+        let losses = self.bulletin.update(&self.losses(now));
         for (link, caller) in callers {
             let machine = self.machines.get(&caller.arrival.incarnation).filter(|it| !it.is_displaced);
             answers.extend(
@@ -207,7 +215,7 @@ impl Running {
         // No command begins before the earlier launches' permits have run out.
         let has_waited = self.head().start.takes_over_from.is_none() || machines().any(|it| it.has_begun);
         let is_clean = has_waited && !self.has_stray_command && machines().all(|it| it.has_finished);
-        let roll = Roll { is_clean, losses: self.losses(now), ..self.roll(now) };
+        let roll = Roll { is_clean, losses: self.losses(now).into(), ..self.roll(now) };
         let mut words = Vec::new();
         for (machine, link) in machines().filter_map(|it| Some((it, it.link?))) {
             words.extend(
@@ -279,7 +287,7 @@ impl Running {
         machine: &Participant,
         caller: &Caller,
         has_a_spare: bool,
-        losses: &Losses,
+        losses: &Arc<Losses>,
     ) -> Option<FromHead> {
         let with_losses = |roll| Some(FromHead::Roll(Roll { losses: losses.clone(), ..roll }));
         match machine.stage {
@@ -366,9 +374,8 @@ impl Running {
             silent: silent.map(|machine| machine.start.worker.clone()).collect(),
             lost_masters: lost_masters.map(|(number, _)| number).collect(),
             head_address: self.head_address,
-            losses: Losses::default(),
             handovers: self.handovers.clone(),
-            is_clean: false,
+            ..Roll::default()
         }
     }
 

@@ -12,6 +12,7 @@ use reshuffle_wire::control::LaunchId;
 use crate::rendezvous::{
     SILENT_AFTER,
     head_link::HeadLink,
+    parcel::{Parcel, ParcelId},
     protocol::{Arrival, FromHead, LastLaunch, NodeKind, Stage, Start, ToHead},
     tests::JOB,
 };
@@ -51,6 +52,9 @@ pub struct Run {
     pub command: Command,
     /// When it was last told its part, or its command last began or ended.
     pub changed_at: Time,
+    /// The records that it has, or was sent.
+    pub records: Vec<ParcelId>,
+    pub last_roll: Option<FromHead>,
     pub link: HeadLink,
     pub out: Outbox,
     reports: Sender<ToHead>,
@@ -97,6 +101,8 @@ impl Host {
                     self.waited_for = vigil.launch.or(self.waited_for);
                     run.report(Stage::Spare);
                 }
+                FromHead::Record(parcel) => run.records.push(parcel.id()),
+                FromHead::Roll(_) => run.last_roll = Some(word.clone()),
                 FromHead::Prepare(it) if !it.roles.reads_the_corpus() => run.report(Stage::Ready),
                 FromHead::Prepare(it) => run.report(Stage::Prepared {
                     job: JOB,
@@ -137,7 +143,7 @@ impl Host {
 }
 
 impl Run {
-    pub fn new(now: Time, arrival: Arrival) -> Self {
+    pub fn new(now: Time, arrival: Arrival, record: Option<Parcel>) -> Self {
         let ((reports, new_reports), (pass_on, news)) = (mpsc::channel(), mpsc::channel());
         Self {
             incarnation: arrival.incarnation,
@@ -145,7 +151,9 @@ impl Run {
             start: None,
             command: Command::NotBegun,
             changed_at: now,
-            link: HeadLink::new(([127, 0, 0, 1], 7399).into(), arrival, new_reports, pass_on),
+            records: arrival.record.iter().map(|it| it.parcel).collect(),
+            last_roll: None,
+            link: HeadLink::new(([127, 0, 0, 1], 7399).into(), arrival, record, new_reports, pass_on),
             out: Outbox::default(),
             reports,
             news,

@@ -47,6 +47,9 @@ impl World {
                 self.judge_seat(at, start)?;
                 if start.is_late() { Ok(()) } else { self.judge_choice(at, start, before) }
             }
+            FromHead::Prepare(it) => check(it.records.iter().all(|id| run.records.contains(id)), || {
+                format!("machine {at} lacks a record")
+            }),
             // A launch may end before a machine is told its part.
             FromHead::Roll(roll) => {
                 run.start.as_ref().map(|it| it.head).map_or(Ok(()), |head| self.judge_roll(head, roll))

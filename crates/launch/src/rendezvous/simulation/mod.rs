@@ -7,10 +7,14 @@
 mod host;
 mod judge;
 mod network;
+mod real_links;
+mod scale;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use reshuffle_agreement::FolderMark;
 use reshuffle_node::{Machine, Time};
+use reshuffle_wire::{control::LaunchId, record::JobRecord};
 use twox_hash::XxHash64;
 
 use self::{
@@ -20,8 +24,9 @@ use self::{
 };
 use super::{
     Head, Patience,
-    protocol::{Arrival, FromHead, Outsiders, ToHead},
-    tests::arrival,
+    parcel::{HeldRecord, Parcel},
+    protocol::{Arrival, FromHead, LastLaunch, Outsiders, ToHead, Vote},
+    tests::{arrival, small_record},
 };
 
 const TICK: Duration = Duration::from_millis(100);
@@ -66,6 +71,9 @@ struct World {
     /// How the commands of each head's launch end, once one has ended so that the others must.
     endings: BTreeMap<u64, Command>,
     has_scheduler: bool,
+    /// The job's, and the copy that each launch leaves in the folders.
+    record: JobRecord,
+    copies: BTreeMap<LaunchId, (HeldRecord, Parcel)>,
 }
 
 impl World {
@@ -94,6 +102,8 @@ impl World {
             judge,
             endings,
             has_scheduler: true,
+            record: small_record(),
+            copies: BTreeMap::new(),
         }
     }
 
@@ -109,7 +119,22 @@ impl World {
         let count =
             if self.is_elastic() { format!("{}:{}", self.least, self.most) } else { self.most.to_string() };
         let host = &mut self.hosts[at];
+        let copy_of = |last: &LastLaunch| {
+            let copy = self.copies.entry(last.id).or_insert_with(|| {
+                self.record.number.launch = last.id;
+                HeldRecord::of(&self.record, None)
+            });
+            copy.clone()
+        };
+        let (record, parcel) = host.last.as_ref().map(copy_of).unzip();
+        let vote = record.as_ref().map(|it| Vote {
+            folder: FolderMark(at as u64),
+            rank: (it.number, true),
+            voters: vec![self.record.voters.clone()],
+        });
         let mut arrival = Arrival {
+            record,
+            vote,
             incarnation: self.dice.below(usize::MAX) as u64,
             rank: host.rank,
             address: [127, 1, (at >> 8) as u8, at as u8].into(),
@@ -123,7 +148,7 @@ impl World {
             let head = Head::new(&arrival, LAST_CALL, "", PATIENCE);
             self.head = Some(HeadProcess { incarnation: arrival.incarnation, head, began_at: self.now });
         }
-        (host.run, host.starts_at) = (Some(Run::new(self.now, arrival)), None);
+        (host.run, host.starts_at) = (Some(Run::new(self.now, arrival, parcel)), None);
     }
 
     /// Ends the machine's `run`, and has the scheduler start another within so many seconds.

@@ -9,6 +9,8 @@ use reshuffle_wire::message::LENGTH_BYTES;
 use super::host::Host;
 use crate::rendezvous::Head;
 
+const HEARTBEAT_BYTES: u64 = 32;
+
 /// A message, or the end of the stream.
 type Packet = Option<Bytes>;
 
@@ -35,6 +37,8 @@ pub struct Network {
     dialled: BTreeMap<(u64, LinkId), LinkId>,
     numbers: Outbox,
     pub bytes: u64,
+    /// Those of them that are not in heartbeats.
+    pub long_bytes: u64,
 }
 
 impl Network {
@@ -76,6 +80,13 @@ impl Network {
     /// Delivers what can be, and gives the head its turn. Returns whether that has ended.
     pub fn turn(&mut self, now: Time, mut process: Option<&mut HeadProcess>, hosts: &mut [Host]) -> bool {
         let (mut out, is_head_cut) = (Outbox::default(), hosts[0].is_cut(now));
+        let mut count = |packet: &Packet, host: usize| {
+            let bytes = packet.as_ref().map_or(0, |it| it.len() as u64);
+            self.bytes += bytes;
+            // What the head's own machine says crosses no network.
+            self.long_bytes +=
+                if bytes > HEARTBEAT_BYTES && host != 0 || bytes > 1 << 20 { bytes } else { 0 };
+        };
         self.connections.retain(|&number, connection| {
             let host = &mut hosts[connection.host];
             if connection.host != 0 && (is_head_cut || host.is_cut(now)) {
@@ -88,7 +99,7 @@ impl Network {
             let mut is_open = true;
             while let Some(packet) = connection.down.pop_front().filter(|_| is_open) {
                 is_open = packet.is_some();
-                self.bytes += packet.as_ref().map_or(0, |it| it.len() as u64);
+                count(&packet, connection.host);
                 host.receive(now, incarnation, link, packet.map(|it| it.slice(LENGTH_BYTES..)));
             }
             let Some(HeadProcess { head, .. }) = process else {
@@ -97,7 +108,7 @@ impl Network {
             };
             while let Some(packet) = connection.up.pop_front().filter(|_| is_open) {
                 is_open = packet.is_some();
-                self.bytes += packet.as_ref().map_or(0, |it| it.len() as u64);
+                count(&packet, connection.host);
                 match packet {
                     Some(message) => head.receive(now, number, message.slice(LENGTH_BYTES..), &mut out),
                     None => head.closed(now, number, &mut out),
