@@ -64,7 +64,7 @@ pub use doubt::Waiver;
 pub use error::{Change, CorpusError};
 pub use in_store::{SamplesInFiles, StoreContents, Unmirrored};
 pub use index::{
-    Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, check_files_privately,
+    Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, check_files_among, check_files_privately,
     globs_for_own_files, index, index_the_oldest, is_a_bare_folder, remake, set_aside_extension, take_back,
 };
 pub use inspect::{Cursor, Inspector, private_copy, private_manifest_path};
@@ -72,14 +72,14 @@ pub use key::quoted;
 pub use key_list::{KeyList, Listed};
 pub use location::{Location, NamedSource, Sources};
 pub use manifest::{
-    MAX_BAD_ROWS, Manifest, SharedManifest, Takedown, TakenSamples, default_manifest_path,
+    Edition, MAX_BAD_ROWS, Manifest, SharedManifest, Takedown, TakenSamples, default_manifest_path,
     earlier_manifest_paths, key_under, locate, staging_path,
 };
 pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;
 pub use progress::{IndexProgress, IndexStage};
 pub use selection::{Format, Selection, TokenWindow};
-pub use serving::{open, open_among, stage};
+pub use serving::{open, open_among, stage, take_up_share};
 pub use share_sizes::{ShareSize, ShareSizes};
 pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing};
 pub use source::{

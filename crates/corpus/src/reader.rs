@@ -9,7 +9,7 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, OnceLock},
     thread,
 };
 
@@ -39,6 +39,8 @@ pub struct FileCorpus {
     files: Files,
     staging: StagingFolder,
     aside: Aside,
+    /// Readers that miss a staged copy take turns, so that it is made once.
+    restaging: Mutex<()>,
     open_files: OpenFiles,
     /// A source that waits out a store's outages, so that a mirror goes on from where it stopped.
     patient_source: OnceLock<Option<Box<dyn Source>>>,
@@ -63,8 +65,8 @@ impl FileCorpus {
             staging.note_in_use();
             staging.free_abandoned_room();
         }
-        let (aside, patient_source) = Default::default();
-        Self { source, files, staging, aside, open_files, manifest, patient_source }
+        let (aside, restaging, patient_source) = Default::default();
+        Self { source, files, staging, aside, restaging, open_files, manifest, patient_source }
     }
 
     fn patient_source(&self) -> &dyn Source {
@@ -104,7 +106,7 @@ impl FileCorpus {
             return Ok(());
         }
         let meter = ProgressMeter::new(&|_| ());
-        let locked = self.staging.lock(self.source.location(), &meter)?;
+        let (_turn, locked) = (self.restaging.lock(), self.staging.lock_shared(self.source.location())?);
         // Another reader may have made it meanwhile.
         let Err(cause) = read() else { return Ok(()) };
         tracing::warn!(

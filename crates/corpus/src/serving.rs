@@ -7,6 +7,8 @@ use reshuffle_samples::Corpus;
 
 use crate::{
     CorpusError, IndexProgress, Location, Manifest, NamedSource,
+    hashing::IndexedFile,
+    in_store::sources_in_a_store,
     manifest::{Entry, Origin, StagedFile},
     mixture::{Joined, Member, staging_of, with_manifests},
     progress::ProgressMeter,
@@ -19,7 +21,7 @@ use crate::{
 
 /// Completes the staging folder, so that a sender can start. It reads nothing that is staged already, so an
 /// interrupted run resumes. Processes that share the folder take turns.
-/// With `sharing`, it stages only this sender's share.
+/// With `sharing`, it stages only this sender's share, and waits for no other sender.
 pub fn stage(
     sharing: Option<&Sharing>,
     location: &Location,
@@ -65,7 +67,9 @@ pub fn stage(
         return Ok(());
     }
     let stage = || {
-        let locked = folder.lock(location, &meter)?;
+        folder.free_abandoned_room();
+        let locked =
+            if sharing.is_some() { folder.lock_shared(location) } else { folder.lock(location, &meter) }?;
         // After ranks have changed, this folder holds another's share. A newer copy is that of a sender which uses it too.
         if let Some(started_at) = sharing.and_then(Sharing::started_at)
             && locked.check_room(missing().iter().map(|it| it.copy.bytes + LEAST_FILE_BYTES).sum()).is_err()
@@ -74,10 +78,40 @@ pub fn stage(
         }
         restore(&*source, files, missing(), &locked, &meter)?;
         // Only now is this known to be the corpus as it is, and the other copies to be of an earlier state.
-        locked.keep_only(&files.staged);
+        drop(locked);
+        folder.tidy(|it| it.keep_only(&files.staged));
         Ok(())
     };
     sharing.map_or_else(stage, |sharing| sharing.while_staging(stage))
+}
+
+/// Readies the share of a sender that has only answered for it, and has taken the manifest from another. Fails if this
+/// machine cannot read files that the other could. Whatever else is wrong with the corpus is the other's to judge.
+pub fn take_up_share(
+    sharing: &Sharing,
+    location: &Location,
+    manifest: &Manifest,
+    folder: &Path,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<(), CorpusError> {
+    let sources = sources_in_a_store(location, manifest.whole(), folder);
+    for (part, files, folder) in sources.iter().filter(|_| sharing.has_read()) {
+        let indexed = IndexedFile::all_in(part, files)?;
+        if let Some(cause) = sharing.failure(|path| indexed.contains_key(path)) {
+            let problem = format!("has failed at a file that another could index ({cause})");
+            return Err(CorpusError::unusable(
+                "this machine".into(),
+                problem,
+                "check its store and its disk",
+            ));
+        }
+        folder.tidy(|it| it.keep_only_copies_of(&files.staged, indexed.values().map(|it| &it.file)));
+    }
+    sources.iter().for_each(|(.., folder)| folder.note_in_use());
+    match stage(Some(sharing), location, manifest, folder, Patience::Reports, progress) {
+        Err(error) if error.is_transient() || error.is_denied() || error.is_of_a_partial_copy() => Ok(()),
+        outcome => outcome,
+    }
 }
 
 /// Does not list the corpus: a file that has changed, or a folder that is away, is found out when it is read.
@@ -94,6 +128,7 @@ pub fn open_among(
     manifest: Manifest,
     staging: &Path,
 ) -> Result<Arc<dyn Corpus>, CorpusError> {
+    sharing.inspect(|sharing| sharing.offer(&manifest));
     if manifest.is_view() {
         let whole = open_among(sharing, location, manifest.whole().clone(), staging)?;
         return Ok(Arc::new(ViewCorpus { view: manifest, whole }));

@@ -23,7 +23,8 @@ pub use crate::{
         },
         tar_indexes::{counted_by, find_orphan},
         vetter::{
-            HashesOf, LaterChecks, ListedCorpus, NewVetter, Outside, ReadCorpus, Verdict, Vetted, Vetter,
+            ByHolders, HashesOf, LaterChecks, ListedCorpus, NewVetter, Outside, ReadCorpus, Verdict, Vetted,
+            Vetter,
         },
     },
     key::printable,

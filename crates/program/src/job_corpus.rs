@@ -318,7 +318,7 @@ fn adding<T>(
     })
 }
 
-fn cached_path(corpus: &CorpusSpec, digest: [u8; 32]) -> PathBuf {
+pub(crate) fn cached_path(corpus: &CorpusSpec, digest: [u8; 32]) -> PathBuf {
     corpus.default_manifest_path().with_added_extension(added_extension(digest))
 }
 

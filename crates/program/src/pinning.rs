@@ -157,13 +157,13 @@ pub fn hold_to_with(
         });
     }
     let new = with_progress(|progress| {
-        reshuffle_corpus::check_files(
+        reshuffle_corpus::check_files_among(
+            corpus.sharing.as_ref(),
             &corpus.location,
             &corpus.selection,
             vetter,
             manifest,
-            strays,
-            patience,
+            (strays, patience),
             progress,
         )
     })?;

@@ -3,15 +3,26 @@
 use std::{
     io::{self, ErrorKind},
     net::{SocketAddr, TcpStream},
+    path::Path,
     sync::{Arc, LazyLock},
 };
 
 use anyhow::{Context, Result};
-use reshuffle_corpus::{Duplex, Guard, ShareServer, Sharing, default_staging_root};
+use reshuffle_corpus::{
+    CorpusError, Duplex, Edition, Guard, Manifest, ShareServer, Sharing, default_staging_root,
+    set_aside_extension, take_up_share,
+};
+use reshuffle_plan::{JobSpec, grid::Addition};
 use reshuffle_shell::{Porter, addresses, security::Security};
 use reshuffle_wire::access::{READ_A_SHARE, Role};
 
-use crate::{corpus::CorpusSpec, flags, host};
+use crate::{
+    corpus::CorpusSpec,
+    flags, host,
+    indexing::with_progress,
+    job_corpus::cached_path,
+    pinning::{at_and_beside, in_the_cache},
+};
 
 #[derive(clap::Args, serde::Serialize, Clone, Default)]
 pub struct SendersFlag {
@@ -67,6 +78,77 @@ pub fn serve(address: SocketAddr, corpus: &CorpusSpec, security: &Security) -> i
 
 pub fn among(senders: &[String], own: Option<(usize, &ShareServer)>, security: &Security) -> Sharing {
     Sharing::new(senders, own, Arc::new(Secured::new(security)))
+}
+
+/// Offers the manifest that a job has kept at this path, and those of its added sources.
+pub fn offer_kept(server: &ShareServer, path: &Path) {
+    let added = at_and_beside(path.into()).filter(|it| it.path() != path);
+    added.chain(Manifest::open(path)).for_each(|it| server.offer(&it));
+}
+
+/// For a sender that neither lists nor judges the corpus: takes this manifest from the others, and stages its share.
+pub fn prepare_share(corpus: &CorpusSpec, edition: Edition) -> Result<Manifest> {
+    let sharing = corpus.sharing.as_ref().context("this machine has no share")?;
+    let manifest = take_manifest(sharing, corpus, edition)?
+        .context("no other machine has passed the job's manifest on")?;
+    let folder = corpus.selecting_as(&manifest).staging_path();
+    with_progress(|progress| take_up_share(sharing, &corpus.location, &manifest, &folder, progress))?;
+    Ok(manifest)
+}
+
+/// The manifest with this digest, from the cache or from any of the machines that answer at `holders`. It then lies in the
+/// cache.
+pub fn fetch_manifest(
+    corpus: &CorpusSpec,
+    holders: &[SocketAddr],
+    digest: [u8; 32],
+    security: &Security,
+) -> Result<Option<Manifest>> {
+    take_manifest(&asking(holders, security), corpus, Edition::any(digest))
+}
+
+/// Puts the manifests of the job's added sources into the cache, as far as the machines that answer at `holders` have them.
+pub fn fetch_additions(holders: &[SocketAddr], spec: &JobSpec, security: &Security) {
+    take_additions(&asking(holders, security), spec, |_| true);
+}
+
+/// As [`fetch_additions`], for those that `is_lacking` names.
+pub fn take_additions(sharing: &Sharing, spec: &JobSpec, is_lacking: impl Fn(&Addition) -> bool) {
+    for addition in spec.additions().iter().filter(|it| is_lacking(it)) {
+        if let Ok(path) = CorpusSpec::from_args(&addition.flags).map(|it| cached_path(&it, addition.digest))
+            && Manifest::open(&path).is_err()
+        {
+            _ = with_progress(|progress| {
+                sharing.fetch(Edition::any(addition.digest), |_| path.clone(), progress)
+            });
+        }
+    }
+}
+
+fn take_manifest(sharing: &Sharing, corpus: &CorpusSpec, wanted: Edition) -> Result<Option<Manifest>> {
+    let is_wanted = |it: &Manifest| wanted.admits(it.edition());
+    // Another may have taken its place since it was offered.
+    let offered = sharing.offered(wanted).and_then(|it| Manifest::open(it.path()).ok());
+    match offered.into_iter().chain(in_the_cache(corpus)).find(is_wanted) {
+        Some(at_hand) => Ok(Some(at_hand).inspect(|it| sharing.offer(it))),
+        None => Ok(fetch_into_the_cache(sharing, corpus, wanted)?),
+    }
+}
+
+/// Asks the other senders, whatever this machine has. The manifest lands where one that was set aside would lie.
+pub fn fetch_into_the_cache(
+    sharing: &Sharing,
+    corpus: &CorpusSpec,
+    wanted: Edition,
+) -> Result<Option<Manifest>, CorpusError> {
+    let path_for = |it: &Manifest| {
+        corpus.selecting_as(it).default_manifest_path().with_added_extension(set_aside_extension(it.digest()))
+    };
+    with_progress(|progress| sharing.fetch(wanted, path_for, progress))
+}
+
+fn asking(holders: &[SocketAddr], security: &Security) -> Sharing {
+    among(&Vec::from_iter(holders.iter().map(ToString::to_string)), None, security)
 }
 
 struct Secured(Security, LazyLock<Porter>);

@@ -15,7 +15,7 @@ use std::{
 use anyhow::Result;
 use reshuffle_corpus::{Joined, Member, Sharing};
 use reshuffle_plan::{JobSpec, Label, SampleId, VALIDATION_IDS_WITH_READERS};
-use reshuffle_program::{corpus::CorpusSpec, eraser, host, job_corpus::JobManifests};
+use reshuffle_program::{corpus::CorpusSpec, eraser, host, job_corpus::JobManifests, sharing};
 use reshuffle_samples::{
     Corpus, Demand, ReadError, Reads, Recovery, RemoteCorpus, SampleReader, ShardedCorpus, open_by_label,
 };
@@ -283,6 +283,12 @@ impl Follower {
     }
 
     fn open_additions(&mut self, spec: &JobSpec) -> Result<()> {
+        if let Some(senders) = &self.sharing {
+            let is_open = |digest| self.open.iter().any(|it| it.1 == digest);
+            sharing::take_additions(senders, spec, |it| {
+                !is_open(it.digest) && self.manifests.kept(it).is_none()
+            });
+        }
         self.manifests.catch_up_with(spec)?;
         let (first, added) = (self.manifests.first(), self.manifests.added());
         let wanted = Vec::from_iter(added.iter().map(|it| (it.name.clone(), it.manifest.digest())));

@@ -52,6 +52,9 @@ pub fn run(args: SenderSettings) -> Result<()> {
         security: network.security().clone(),
     };
     let manifest = search.first()?;
+    // A manifest that was fetched may have been made with other flags, which choose the same samples.
+    let corpus = if search.is_supervised { corpus.selecting_as(&manifest) } else { corpus };
+    let search = ManifestSearch { corpus: corpus.clone(), ..search };
     // Before staging, so that the other senders wait for that, and do not take this one for lost.
     let (sharing, staging) = (corpus.sharing.as_ref(), corpus.staging_path());
     let open = || reshuffle_corpus::open_among(sharing, &corpus.location, manifest.clone(), &staging);

@@ -10,11 +10,12 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use reshuffle_corpus::{Activity, CorpusError, Manifest, take_back};
+use reshuffle_corpus::{Activity, CorpusError, Edition, Manifest, take_back};
 use reshuffle_program::{
     corpus::CorpusSpec,
     indexing,
     pinning::{self, ManifestPlace},
+    sharing,
     views::ViewName,
 };
 use reshuffle_shell::{operator, security::Security};
@@ -32,6 +33,8 @@ const TELL_OF_STAGING_EVERY: Duration = Duration::from_secs(2);
 
 /// By this variable a sender that starts itself again says where it has found the job's manifest.
 pub const FOUND_AT: &str = "_RESHUFFLE_MANIFEST_FOUND_AT";
+
+const FETCHING: &str = "it is fetching the job's manifest from another sender";
 
 type Digest = [u8; 32];
 
@@ -63,9 +66,42 @@ impl ManifestSearch {
             outcome => outcome.ok(),
         };
         match own.or_else(|| earlier.iter().find_map(|path| Manifest::open(path).ok())) {
+            Some(manifest) if self.is_supervised => Ok(manifest),
             Some(manifest) => Ok(manifest.check_selection(&self.corpus.selection).map(|()| manifest)?),
+            None if self.is_supervised && self.corpus.sharing.is_some() => {
+                self.make(Some(self.await_the_digest()))
+            }
             None => self.make(None),
         }
+    }
+
+    /// Under `run` the masters have their job already, so no sender need list the corpus to find out which it is.
+    fn await_the_digest(&self) -> Digest {
+        loop {
+            match self.ask_the_masters(FETCHING) {
+                Some((digest, _)) => return digest,
+                None => thread::sleep(CALL_EVERY),
+            }
+        }
+    }
+
+    /// The job's manifest from another sender, put at this one's own path.
+    fn fetch(&self, digest: Digest) -> Result<Option<Manifest>, CorpusError> {
+        let Some(senders) = &self.corpus.sharing else { return Ok(None) };
+        let fetched = sharing::fetch_into_the_cache(senders, &self.corpus, Edition::any(digest))?;
+        match fetched {
+            Some(fetched) if self.is_supervised => self.put_at_its_path(&fetched).map(Some),
+            fetched => Ok(fetched),
+        }
+    }
+
+    fn put_at_its_path(&self, manifest: &Manifest) -> Result<Manifest, CorpusError> {
+        let draft = self.path.with_extension("renewed");
+        reshuffle_folder::copy(manifest.path(), &draft)
+            .and_then(|copy| copy.sync_all())
+            .and_then(|()| fs::rename(&draft, &self.path))
+            .map_err(|cause| CorpusError::Write { path: self.path.clone(), cause })?;
+        Manifest::open(&self.path)
     }
 
     /// Makes the manifest that the masters want or, while none says, the one that is `wanted`. Fails only over flags.
@@ -132,8 +168,9 @@ impl ManifestSearch {
         wanted: Option<Digest>,
         rejected: Option<Digest>,
     ) -> Result<Option<Manifest>, CorpusError> {
+        let fetch = || wanted.map_or(Ok(None), |digest| self.fetch(digest));
         if let Some(name) = &self.corpus.view {
-            return self.find_view(name, wanted);
+            return self.find_view(name, wanted).or_else(|error| fetch()?.ok_or(error).map(Some));
         }
         let Some(digest) = wanted else {
             // The corpus may have changed since the job began, so this manifest belongs only in the cache.
@@ -149,6 +186,9 @@ impl ManifestSearch {
                 return Ok(Some(found));
             }
         }
+        if let Some(fetched) = fetch()? {
+            return Ok(Some(fetched));
+        }
         indexing::try_to_remake(&self.corpus, &self.path_in_use(), &self.own_path(), digest)
     }
 
@@ -160,14 +200,7 @@ impl ManifestSearch {
             return Ok(None);
         }
         view.verify_view()?;
-        if self.is_supervised {
-            let draft = self.path.with_extension("renewed");
-            reshuffle_folder::copy(view.path(), &draft)
-                .and_then(|copy| copy.sync_all())
-                .and_then(|()| fs::rename(&draft, &self.path))
-                .map_err(|cause| CorpusError::Write { path: self.path.clone(), cause })?;
-        }
-        Manifest::open(&self.path).map(Some)
+        if self.is_supervised { self.put_at_its_path(&view) } else { Manifest::open(&self.path) }.map(Some)
     }
 
     /// Makes the manifest of a corpus that may have grown by the job's own additions.

@@ -1,6 +1,6 @@
 //! Indexes files and objects: lists them, and reads those that are not yet known.
 
-use std::{collections::BTreeSet, path::Path, time::SystemTime};
+use std::{collections::BTreeSet, path::Path, sync::Mutex, time::SystemTime};
 
 use super::{
     bad_rows::BadRowBudget,
@@ -10,7 +10,7 @@ use super::{
     ranking::Ranking,
     schemas::{self, SchemaCheck},
     validation,
-    vetter::{ListedCorpus, ReadCorpus, Vetted},
+    vetter::{Checksums, ListedCorpus, ReadCorpus, Vetted},
 };
 use crate::{
     Change, CorpusError, IndexStage, Manifest,
@@ -23,9 +23,9 @@ use crate::{
     manifest::{FileNote, Files, Origin, StagedFile},
     parallel::on_threads,
     progress::ProgressMeter,
-    sharing::{Deal, Gathering},
-    source::{File, Source},
-    staging::{StagingFolder, mirroring, room_for_mirrors},
+    sharing::{Deal, Gathering, Part, Purpose},
+    source::{File, Patience, Source},
+    staging::{LockedFolder, StagingFolder, mirroring, room_for_mirrors},
 };
 
 /// With fewer samples a file, reading all entries costs about as much as the listing, so no tallies are kept.
@@ -71,7 +71,7 @@ impl Indexing<'_> {
         };
         let folder = StagingFolder::new(path);
         folder
-            .lock(self.source.location(), self.meter)
+            .lock_shared(self.source.location())
             .map(|it| it.remove_if_older(files.staged.iter(), before))
             .is_ok()
     }
@@ -140,15 +140,6 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         }
         _ => None,
     };
-    // Also for a job that has begun, since a new one would take its manifest for checked.
-    let is_unproven = earlier_doubt.is_none_or(|it| it.is_some());
-    let is_wanted = || options.raise(source.unanswered().as_ref()).map(|()| is_unproven);
-    let wrong_checksum = later.check_checksums(&mut findings.notices, &is_wanted)?;
-    drop(later);
-    findings.doubt = wrong_checksum.or(findings.doubt);
-    options.raise(findings.doubt.as_ref())?;
-    let checkpoint =
-        Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;
     let encoding = Encoding::default();
     let deleted = options.spent.iter().filter(|it| files.binary_search_by(|file| file.path.cmp(it)).is_err());
     let deleted = Vec::from_iter(deleted.filter(|it| folder_of(it).contains(&b'=')));
@@ -172,6 +163,43 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         .sharing
         .as_ref()
         .map(|sharing| (sharing, Deal::new(files.iter(), selection.format, sharing.sender_count())));
+    // Also for a job that has begun, since a new one would take its manifest for checked.
+    let is_unproven = earlier_doubt.is_none_or(|it| it.is_some());
+    let is_wanted = || options.raise(source.unanswered().as_ref()).map(|()| is_unproven);
+    let by_holders = |wanted: &Checksums| {
+        let (Some((sharing, deal)), found) = (&shares, Mutex::new(Checksums::new())) else {
+            return Ok(Checksums::new());
+        };
+        let shards = Vec::from_iter(files.iter().filter(|it| wanted.contains_key(&it.path)).cloned());
+        meter.begin(IndexStage::Hashing, shards.len() as u64, shards.iter().map(|it| it.stamp.bytes).sum());
+        let on_part = &|file: &File, part| {
+            if let Part::Checksums(checksums) = part {
+                found.lock().unwrap().insert(file.path.clone(), checksums);
+            }
+            meter.add(1, 0);
+            Ok(())
+        };
+        let gathering = Gathering {
+            sharing,
+            deal,
+            source,
+            room_for_mirrors: source.remote().and_then(|_| room_for_mirrors(&files, selection.format)),
+            context: &|file| context(file),
+            purpose: &|file| Purpose::Checksums(wanted[&file.path].clone()),
+            patience: Patience::Waits,
+            checkpoint: None,
+            meter,
+            on_part,
+        };
+        gathering.run(shards)?;
+        Ok(found.into_inner().unwrap())
+    };
+    let wrong_checksum = later.check_checksums(&mut findings.notices, &is_wanted, &by_holders)?;
+    drop(later);
+    findings.doubt = wrong_checksum.or(findings.doubt);
+    options.raise(findings.doubt.as_ref())?;
+    let checkpoint =
+        Checkpoint::open(path, selection, |logged| _ = known.insert(logged.file.path.clone(), logged))?;
     let (mut indexed, unknown) = reuse(files, known, |file| context(file).hash(&file.path));
 
     let folder = options.staging.as_deref().filter(|_| shares.is_none()).map(StagingFolder::new);
@@ -203,26 +231,28 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
             Ok::<_, CorpusError>(indexed)
         };
         meter.begin(IndexStage::Hashing, files.len() as u64, files.iter().map(|file| file.stamp.bytes).sum());
-        let mut indexed = Vec::new();
+        let gathered = Mutex::new(Vec::new());
         if let Some((sharing, deal)) = &shares {
-            let on_part = &|part: &IndexedFile| {
+            let on_part = &|file: &File, part: Part| {
+                let part = part.indexed().ok_or_else(|| source.changed(&file.path, Change::Modified))?;
                 meter.add(1, 0);
-                check(part)
+                check(&part).map(|()| gathered.lock().unwrap().push(part))
             };
-            let (context, checkpoint) =
-                (&|file: &File| Context { conversions, ..context(file) }, &checkpoint);
             let gathering = Gathering {
                 sharing,
                 deal,
                 source,
                 room_for_mirrors: room,
-                context,
-                checkpoint,
+                context: &|file: &File| Context { conversions, ..context(file) },
+                purpose: &|_| Purpose::Index,
+                patience: Patience::Waits,
+                checkpoint: Some(&checkpoint),
                 meter,
                 on_part,
             };
-            (indexed, files) = gathering.run(files)?;
+            files = gathering.run(files)?;
         }
+        let mut indexed = gathered.into_inner().unwrap();
         for (threads, files) in passes(source, files, selection) {
             indexed.extend(on_threads(threads, files, read)?);
         }
@@ -323,11 +353,11 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         encoding,
         findings,
     };
-    let own_share =
-        options.staging.as_deref().filter(|it| shares.is_some() && it.exists()).map(StagingFolder::new);
-    if let Some(staging) = staging.or_else(|| own_share.as_ref()?.lock(source.location(), meter).ok()) {
-        staging.keep_only(&files.staged);
-        staging.keep_only_mirrors_of(indexed.iter().map(|it| &it.file));
+    let tidy = |it: &LockedFolder| it.keep_only_copies_of(&files.staged, indexed.iter().map(|it| &it.file));
+    match (staging, &options.staging) {
+        (Some(locked), _) => tidy(&locked),
+        (None, Some(own_share)) if shares.is_some() => StagingFolder::new(own_share).tidy(tidy),
+        _ => {}
     }
     // After a touch the manifest stays, and so does the checkpoint, which vouches for the files' new stamps.
     if let Some(old) = old.as_ref().filter(|old| old.path() == path)

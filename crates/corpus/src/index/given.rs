@@ -18,11 +18,14 @@ use crate::{
     file_kind::{FileKind, is_container, may_hold_many_samples},
     formats::{Extent, FormatError, Input, read_pieces},
     hashing::{ByPath, Checkpoint, IndexedFile, passes},
+    lock::Lock,
     manifest::{Files, Origin, Tally, beside, scan},
     mixture::with_manifests,
     parallel::on_threads,
     progress::ProgressMeter,
+    sharing::{Deal, Gathering, Part, Purpose, Sharing},
     source::{self, File, Patience, Source, Stamp, Storage},
+    staging::room_for_mirrors,
 };
 
 /// What to make of a file of data that the manifest does not name.
@@ -45,14 +48,22 @@ pub fn check_files(
     patience: Patience,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
-    check(
-        location,
-        selection,
-        vetter,
-        manifest,
-        Rules { strays, patience, notes: default_manifest_path },
-        progress,
-    )
+    check_files_among(None, location, selection, vetter, manifest, (strays, patience), progress)
+}
+
+/// As [`check_files`]. With `sharing`, each file is read by its holder, which keeps a copy.
+pub fn check_files_among(
+    sharing: Option<&Sharing>,
+    location: &Location,
+    selection: &Selection,
+    vetter: NewVetter,
+    manifest: &Manifest,
+    (strays, patience): (Strays, Patience),
+    progress: &(dyn Fn(IndexProgress) + Sync),
+) -> Result<Vec<String>, CorpusError> {
+    let is_worth_mirrors = !manifest.is_too_sparse_for_mirrors();
+    let rules = Rules { strays, patience, notes: default_manifest_path, sharing, is_worth_mirrors };
+    check(location, selection, vetter, manifest, rules, progress)
 }
 
 /// As [`check_files`] with [`Strays::Refuse`], but keeps notes of its own, so that it holds no lock that a job needs.
@@ -65,15 +76,23 @@ pub fn check_files_privately(
 ) -> Result<(), CorpusError> {
     let notes: NotesBeside =
         |location, selection| crate::private_manifest_path(&default_manifest_path(location, selection));
-    let rules = Rules { strays: Strays::Refuse, patience: Patience::Waits, notes };
+    let rules = Rules {
+        strays: Strays::Refuse,
+        patience: Patience::Waits,
+        notes,
+        sharing: None,
+        is_worth_mirrors: false,
+    };
     check(location, selection, vetter, manifest, rules, progress).map(drop)
 }
 
 #[derive(Clone, Copy)]
-struct Rules {
+struct Rules<'a> {
     strays: Strays,
     patience: Patience,
     notes: NotesBeside,
+    sharing: Option<&'a Sharing>,
+    is_worth_mirrors: bool,
 }
 
 /// Gives the path beside which the files that have passed are noted.
@@ -106,7 +125,7 @@ fn compare(
     rules: Rules,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<Vec<String>, CorpusError> {
-    let (selection, Rules { strays, patience, notes }) = (&options.selection, rules);
+    let (selection, Rules { strays, patience, .. }) = (&options.selection, rules);
     let (storage, meter) = (source::connect(location, patience)?, ProgressMeter::new(progress));
     let (source, indexed) = match (&storage, manifest.origin()) {
         (Storage::Files(source), Origin::Files(indexed)) => (&**source, indexed),
@@ -153,7 +172,7 @@ fn compare(
         return Err(source.changed(&stray.path, Change::Added));
     }
     own.retain(|file| !is_known(file, &expected[&file.path]));
-    read_and_compare(source, own, &expected, manifest, indexed, notes, &meter)?;
+    read_and_compare(source, own, &expected, manifest, indexed, rules, &meter)?;
     Ok(new.iter().map(|file| source.name(&file.path)).collect())
 }
 
@@ -217,15 +236,20 @@ fn read_and_compare(
     expected: &ByPath,
     manifest: &Manifest,
     indexed: &Files,
-    notes_beside: NotesBeside,
+    rules: Rules,
     meter: &ProgressMeter,
 ) -> Result<(), CorpusError> {
     if files.is_empty() {
         return Ok(());
     }
     let selection = &indexed.selection;
-    let notes_path = beside(&notes_beside(source.location(), selection), ".given");
-    let (lock, mut noted) = (meter.lock(&beside(&notes_path, ".lock")).ok(), ByPath::default());
+    let notes_path = beside(&(rules.notes)(source.location(), selection), ".given");
+    let (lock_path, mut noted) = (beside(&notes_path, ".lock"), ByPath::default());
+    // Holders read each file once for all who ask, so nothing is gained by waiting for another's notes.
+    let lock = match rules.sharing {
+        Some(_) => Lock::if_free(&lock_path).ok().flatten(),
+        None => meter.lock(&lock_path).ok(),
+    };
     let note = |earlier: IndexedFile| {
         if expected.get(&earlier.file.path).is_some_and(|it| it.samples == earlier.samples) {
             noted.insert(earlier.file.path.clone(), earlier);
@@ -235,15 +259,9 @@ fn read_and_compare(
     files.retain(|file| !noted.get(&file.path).is_some_and(|earlier| is_known(file, earlier)));
 
     let (partitioning, ranges) = (indexed.partitioning(), earlier_ranges(manifest, &files, expected)?);
-    let check = |file: File| {
-        let earlier = &expected[&file.path];
-        let input = Input::new(source, &file, meter);
-        let now = match ranges.get(&file.path) {
-            Some(ranges) => read_ranges(input, earlier, ranges)?,
-            None => IndexedFile::tally(input, indexed.context(&partitioning))?,
-        };
-        if now.samples != earlier.samples {
-            return Err(source.changed(&file.path, Change::Modified));
+    let judge = |now: IndexedFile| {
+        if now.samples != expected[&now.file.path].samples {
+            return Err(source.changed(&now.file.path, Change::Modified));
         }
         if let Some(notes) = notes.as_ref().filter(|_| !now.file.stamp.version.is_empty()) {
             _ = notes.record(|_| Ok(now));
@@ -251,7 +269,38 @@ fn read_and_compare(
         meter.add(1, 0);
         Ok(())
     };
+    let check = |file: File| {
+        let input = Input::new(source, &file, meter);
+        judge(match ranges.get(&file.path) {
+            Some(ranges) => read_ranges(input, &expected[&file.path], ranges)?,
+            None => IndexedFile::tally(input, indexed.context(&partitioning))?,
+        })
+    };
     meter.begin(IndexStage::Hashing, files.len() as u64, files.iter().map(|file| file.stamp.bytes).sum());
+    if let Some(sharing) = rules.sharing {
+        let all = Vec::from_iter(expected.values().map(|it| it.file.clone()));
+        let room = source.remote().filter(|_| rules.is_worth_mirrors);
+        let purpose = &|file: &File| {
+            let IndexedFile { file, samples, copy, .. } = &expected[&file.path];
+            Purpose::Compare { indexed: file.clone(), samples: *samples, copy: *copy }
+        };
+        let gathering = Gathering {
+            sharing,
+            deal: &Deal::of_indexed(indexed, sharing.sender_count()),
+            source,
+            room_for_mirrors: room.and_then(|_| room_for_mirrors(&all, selection.format)),
+            context: &|_| indexed.context(&partitioning),
+            purpose,
+            patience: rules.patience,
+            checkpoint: None,
+            meter,
+            on_part: &|file, part: Part| {
+                judge(part.indexed().ok_or_else(|| source.changed(&file.path, Change::Modified))?)
+            },
+        };
+        let of_todays_division = files.extract_if(.., |it| !ranges.contains_key(&it.path)).collect();
+        files.extend(gathering.run(of_todays_division)?);
+    }
     for (threads, files) in passes(source, files, selection) {
         on_threads(threads, files, check)?;
     }

@@ -10,7 +10,7 @@ use reshuffle_folder::refuse_planted;
 use super::{
     bad_rows, between_sources,
     files::Indexing,
-    given::{Strays, check_files},
+    given::{Strays, check_files_among},
     listing,
     options::IndexOptions,
     synthetic,
@@ -199,13 +199,13 @@ pub fn open_or_make(
             return Ok(manifest);
         }
         if manifest.is_of_an_earlier_version() && options.has_begun || !manifest.parts().is_empty() {
-            return check_files(
+            return check_files_among(
+                options.sharing.as_ref(),
                 location,
                 &options.selection,
                 options.vetter,
                 &manifest,
-                Strays::Refuse,
-                Patience::Waits,
+                (Strays::Refuse, Patience::Waits),
                 progress,
             )
             .map(|_| manifest);

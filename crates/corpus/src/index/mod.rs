@@ -23,7 +23,7 @@ mod validation;
 pub(crate) mod vetter;
 
 pub use addition::{Adding, JobSource, NewFiles, globs_for_own_files};
-pub use given::{Strays, check_files, check_files_privately, is_a_bare_folder};
+pub use given::{Strays, check_files, check_files_among, check_files_privately, is_a_bare_folder};
 pub use make::{index, remake, set_aside_extension, take_back};
 pub use options::IndexOptions;
 pub(crate) use outline::Outline;

@@ -2,7 +2,11 @@
 //!
 //! A vetter raises doubts, and reads from a corpus's lists what they exclude. Indexing decides which doubts are waived.
 
-use std::{collections::BTreeSet, num::NonZeroU32, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
+    path::PathBuf,
+};
 
 use crate::{
     CorpusError, Selection,
@@ -47,13 +51,20 @@ pub trait LaterChecks {
     fn refuse_held_out(&self) -> Result<(), CorpusError>;
 
     /// Reads the checksum lists, and adds `notices` of those that are not used. It then holds the shards to them, if
-    /// `is_wanted` says so.
+    /// `is_wanted` says so. It reads only the shards whose checksums it does not get `by_holders`.
     fn check_checksums(
         &self,
         notices: &mut Vec<String>,
         is_wanted: &dyn Fn() -> Result<bool, CorpusError>,
+        by_holders: ByHolders,
     ) -> Verdict;
 }
+
+/// By a shard's path, the names of some hashes, or its checksums under those.
+pub type Checksums = BTreeMap<Vec<u8>, Vec<String>>;
+
+/// Takes the names, and gives the checksums of those shards that other machines have read.
+pub type ByHolders<'a> = &'a dyn Fn(&Checksums) -> Result<Checksums, CorpusError>;
 
 /// What was found outside a listing.
 pub struct Outside {

@@ -1,7 +1,9 @@
 //! Every sample's key, size and hash, read from a file on demand.
 
 mod bad_rows;
+mod download;
 mod earlier;
+mod edition;
 mod format;
 mod missing_hashes;
 mod mixed;
@@ -19,6 +21,8 @@ mod tests;
 mod view;
 mod write;
 
+pub(crate) use download::Download;
+pub use edition::Edition;
 pub use format::{BadRows, MAX_BAD_ROWS};
 pub use format::{Entry, FileNote, Files, Findings, Origin, Place, StagedCopy, StagedFile, VERSION};
 pub(crate) use mixed::write_mixture;

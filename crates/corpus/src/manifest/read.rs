@@ -191,6 +191,12 @@ impl Manifest {
         Ok(end - start)
     }
 
+    /// The open file and its length, unless this manifest is only a part of it.
+    pub(crate) fn own_file(&self) -> Option<(Arc<fs::File>, u64)> {
+        let bytes = self.0.file.metadata().ok().filter(|_| self.0.bytes.start == 0)?.len();
+        Some((self.0.file.clone(), bytes))
+    }
+
     /// The sources, if it is of a mixture. A view has none, but its [`whole`](Self::whole) manifest may.
     pub fn parts(&self) -> &[Part] {
         &self.0.parts

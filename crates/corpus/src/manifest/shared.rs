@@ -1,15 +1,14 @@
 //! A manifest at a URL, which one machine writes and all read. Each works from a copy in its cache.
 
-use std::{collections::BTreeMap, fs, mem, path::PathBuf, thread, time::Duration};
+use std::{collections::BTreeMap, mem, path::PathBuf, thread, time::Duration};
 
-use reshuffle_folder::{create_anew, refuse_planted};
+use reshuffle_folder::refuse_planted;
 
-use super::{Manifest, beside};
+use super::{Download, Manifest, beside};
 use crate::{
     CorpusError, Location, ObjectUrl, Selection, default_manifest_path,
     error::{DENIED, GRANT_ALL, MAY_EXIST, WITHHELD},
     file_kind::marks,
-    progress::ProgressMeter,
     set_aside_extension,
     source::{Content, File, LoneObject, Patience, Stamp},
 };
@@ -39,20 +38,13 @@ impl SharedManifest {
     /// `None` if nobody has written it yet.
     pub fn fetch(&self) -> Result<Option<Manifest>, CorpusError> {
         let (object, path) = (self.object()?, self.path_of_copy());
-        let (unfinished, failed) = (beside(&path, ".unfinished"), CorpusError::writing(&path));
-        refuse_planted(&path).map_err(&failed)?;
-        let _lock = ProgressMeter::new(&|_| {}).lock(&beside(&path, ".lock")).map_err(&failed)?;
-        let file = create_anew(&unfinished, 0o600).map_err(&failed)?;
-        let fetch = || {
-            let Some(found) = object.find()? else { return Ok(None) };
-            object.copy(&found, &file, &unfinished, u64::MAX)?;
-            Manifest::open(&unfinished).map_err(|error| self.unreadable(&error))?;
-            file.sync_all().and_then(|()| fs::rename(&unfinished, &path)).map_err(&failed)?;
-            Ok(Some(Manifest::open(&path)?.fetched_from(&self.0)))
-        };
-        let fetched = fetch();
-        _ = fs::remove_file(&unfinished);
-        fetched
+        refuse_planted(&path).map_err(CorpusError::writing(&path))?;
+        let Some(found) = object.find()? else { return Ok(None) };
+        let download = Download::begin()?;
+        object.copy(&found, &*download.file, &download.path, u64::MAX)?;
+        Manifest::open(&download.path).map_err(|error| self.unreadable(&error))?;
+        download.finish_as(&path)?;
+        Ok(Some(Manifest::open(&path)?.fetched_from(&self.0)))
     }
 
     /// As [`fetch`](Self::fetch), for a caller that refuses, or writes one, if there is none.

@@ -1,4 +1,4 @@
-//! Asks each file's holder for its part of the manifest.
+//! Asks each file's holder for its part of the manifest, or of a check.
 
 use std::{
     cell::Cell,
@@ -14,16 +14,17 @@ use super::{
     link::{Hello, Link, Request},
     parts::Parts,
     peers::{PROBE_EVERY, Peer},
-    task::{Method, Progress, Task},
+    task::{Method, Part, Progress, Purpose, Task},
     view::Sharing,
 };
 use crate::{
     CorpusError,
+    file_kind::FileKind,
     formats::Context,
     hashing::{Checkpoint, IndexedFile, SMALL_FILE_BYTES, passes},
     parallel::on_threads,
     progress::ProgressMeter,
-    source::{File, Source},
+    source::{File, Patience, Source},
 };
 
 const MOST_LINKS_TO_A_SENDER: usize = 32;
@@ -43,28 +44,29 @@ pub struct Gathering<'a> {
     /// What the whole corpus's mirrors need, if they are worth having.
     pub room_for_mirrors: Option<u64>,
     pub context: &'a (dyn Fn(&File) -> Context<'a> + Sync),
-    pub checkpoint: &'a Checkpoint,
+    pub purpose: &'a (dyn Fn(&File) -> Purpose + Sync),
+    pub patience: Patience,
+    /// Takes the samples, which come only for [`Purpose::Index`].
+    pub checkpoint: Option<&'a Checkpoint>,
     /// Counts bytes as the holders read them. A holder reads dozens of files at once, so its parts all come late.
     pub meter: &'a ProgressMeter<'a>,
     /// Is called with each part as it comes.
-    pub on_part: &'a (dyn Fn(&IndexedFile) -> Result<(), CorpusError> + Sync),
+    pub on_part: &'a (dyn Fn(&File, Part) -> Result<(), CorpusError> + Sync),
 }
 
-/// What has become of a file that was asked for.
+/// Why a file's part has not come.
 enum Outcome {
-    Indexed(Box<IndexedFile>),
     Declined(File),
     HolderLost(usize, File),
 }
 
 impl Gathering<'_> {
-    /// Also returns the files that the caller must read itself.
-    pub fn run(&self, mut files: Vec<File>) -> Result<(Vec<IndexedFile>, Vec<File>), CorpusError> {
+    /// Returns the files that the caller must read itself.
+    pub fn run(&self, mut files: Vec<File>) -> Result<Vec<File>, CorpusError> {
         let peers = self.sharing.peers(&Hello::new(None));
         let mut losses = vec![0; peers.len()];
         // Two machines may have other contents under no version.
         let mut declined = Vec::from_iter(files.extract_if(.., |file| file.stamp.version.is_empty()));
-        let mut indexed = Vec::new();
         while !files.is_empty() {
             let mut shares = BTreeMap::<_, Vec<_>>::new();
             let is_live = Vec::from_iter(
@@ -84,7 +86,6 @@ impl Gathering<'_> {
                 on_threads(peers.len(), shares.into_iter().collect(), gather)?.into_iter().flatten()
             {
                 match outcome {
-                    Outcome::Indexed(part) => indexed.push(*part),
                     Outcome::Declined(file) => declined.push(file),
                     Outcome::HolderLost(holder, file) => {
                         is_newly_lost[holder] = true;
@@ -98,7 +99,7 @@ impl Gathering<'_> {
                 thread::sleep(3 * PROBE_EVERY);
             }
         }
-        Ok((indexed, declined))
+        Ok(declined)
     }
 
     /// Stops early once another share `has_failed`.
@@ -148,15 +149,26 @@ impl Gathering<'_> {
         let on_read = &|bytes: u64| count(bytes.min(all_bytes).max(counted.get()));
         let parts: Option<Result<Parts, _>> = match &self.sharing.own {
             Some((own, server)) if *own == holder => {
-                let (bench, parts) = server.parts.make_here(&method, room_for_mirrors, &tasks, on_read)?;
-                let copy = |part: IndexedFile| {
-                    self.checkpoint.record(|on_sample| {
-                        let mut ranges = part.parts.iter();
-                        ranges.try_for_each(|range| {
-                            bench.log.read(range)?.into_iter().try_for_each(&mut *on_sample)
-                        })?;
-                        Ok(part)
-                    })
+                let (bench, parts) = match server.parts.make_here(&method, room_for_mirrors, &tasks, on_read)
+                {
+                    // A file that cannot be read for its checksums may be no error.
+                    Err(_) if matches!(tasks[0].purpose, Purpose::Checksums(_)) => {
+                        return Ok(files.iter().cloned().map(Outcome::Declined).collect());
+                    }
+                    made => made?,
+                };
+                let copy = |part: Part| match (part, self.checkpoint) {
+                    (Part::Indexed(part), Some(checkpoint)) => {
+                        let copied = checkpoint.record(|on_sample| {
+                            let mut ranges = part.parts.iter();
+                            ranges.try_for_each(|range| {
+                                bench.log.read(range)?.into_iter().try_for_each(&mut *on_sample)
+                            })?;
+                            Ok(*part)
+                        });
+                        copied.map(|it: IndexedFile| Part::Indexed(it.into()))
+                    }
+                    (part, _) => Ok(part),
                 };
                 Some(parts.into_iter().map(|part| part.map(copy).transpose()).collect())
             }
@@ -170,15 +182,15 @@ impl Gathering<'_> {
         };
         let parts = parts.transpose()?;
         // A file that has not come is counted anew when it is read again.
-        count(parts.iter().flatten().flatten().map(|part| part.file.stamp.bytes).sum());
+        count(parts.iter().flatten().zip(files).filter(|it| it.0.is_some()).map(|it| it.1.stamp.bytes).sum());
         let Some(parts) = parts else {
             return Ok(files.iter().map(|file| Outcome::HolderLost(holder, file.clone())).collect());
         };
-        let outcome = |(part, file): (Option<IndexedFile>, &File)| match part {
-            Some(part) => (self.on_part)(&part).map(|()| Outcome::Indexed(part.into())),
-            None => Ok(Outcome::Declined(file.clone())),
+        let outcome = |(part, file): (Option<Part>, &File)| match part {
+            Some(part) => (self.on_part)(file, part).err().map(Err),
+            None => Some(Ok(Outcome::Declined(file.clone()))),
         };
-        parts.into_iter().zip(files).map(outcome).collect()
+        parts.into_iter().zip(files).filter_map(outcome).collect()
     }
 
     fn tasks_for(&self, files: &[File]) -> (Method, Vec<Task>) {
@@ -188,10 +200,17 @@ impl Gathering<'_> {
             let Context { listed, conversions, exclusions, max_bad_rows, .. } = (self.context)(file);
             let (conversion, excluded) =
                 (conversions.get(&file.path).cloned(), exclusions.get(&file.path).cloned());
-            Task { file: file.clone(), listed: listed.cloned(), conversion, excluded, max_bad_rows }
+            // The limit falls as indexing goes on, and a tar that was read for its checksums must remain the same task.
+            let max_bad_rows =
+                if FileKind::of(&file.path, selection.format) == FileKind::Tar { 0 } else { max_bad_rows };
+            let purpose = (self.purpose)(file);
+            Task { file: file.clone(), listed: listed.cloned(), conversion, excluded, max_bad_rows, purpose }
         };
-        let method = Method { corpus, selection, partitioning: partitioning.clone(), encoding, token_bytes };
-        (method, files.iter().map(task).collect())
+        let (tasks, waits) = (files.iter().map(task).collect(), self.patience == Patience::Waits);
+        (
+            Method { corpus, selection, partitioning: partitioning.clone(), encoding, token_bytes, waits },
+            tasks,
+        )
     }
 
     /// The outer error is the link's, and the inner one the checkpoint's.
@@ -200,8 +219,8 @@ impl Gathering<'_> {
         link: &mut Link,
         file: &File,
         on_read: &dyn Fn(u64),
-    ) -> io::Result<Result<Option<IndexedFile>, CorpusError>> {
-        let mut samples = self.checkpoint.begin();
+    ) -> io::Result<Result<Option<Part>, CorpusError>> {
+        let mut samples = self.checkpoint.map(Checkpoint::begin);
         loop {
             match link.receive()? {
                 Progress::Working { read_bytes } => on_read(read_bytes),
@@ -214,20 +233,29 @@ impl Gathering<'_> {
                 }
                 Progress::Logged { bytes } => {
                     let sealed = link.receive_bounded(bytes)?;
-                    if !self.checkpoint.accepts(&sealed) {
-                        return Err(io::ErrorKind::InvalidData.into());
-                    }
+                    let is_accepted = self.checkpoint.is_some_and(|it| it.accepts(&sealed));
+                    let samples =
+                        samples.as_mut().filter(|_| is_accepted).ok_or(io::ErrorKind::InvalidData)?;
                     if let Err(error) = samples.add_sealed(&sealed) {
                         return Ok(Err(error));
                     }
                 }
                 Progress::Samples(more) => {
+                    let samples = samples.as_mut().ok_or(io::ErrorKind::InvalidData)?;
                     if let Err(error) = more.into_iter().try_for_each(|sample| samples.add(sample)) {
                         return Ok(Err(error));
                     }
                 }
-                Progress::Done(part) if part.file == *file => return Ok(samples.end(*part).map(Some)),
-                Progress::Done(_) | Progress::Declined => return Ok(Ok(None)),
+                Progress::Done(Part::Indexed(part)) if part.file != *file => return Ok(Ok(None)),
+                Progress::Done(part) => {
+                    return Ok(match (part, samples) {
+                        (Part::Indexed(part), Some(samples)) => {
+                            samples.end(*part).map(|it| Some(Part::Indexed(it.into())))
+                        }
+                        (part, _) => Ok(Some(part)),
+                    });
+                }
+                Progress::Declined => return Ok(Ok(None)),
             }
         }
     }

@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::task::{Method, Task};
 use crate::{
-    manifest,
+    Edition, manifest,
     seal::{seal, unseal},
 };
 
 /// Raise it when a message changes.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// How long a sender may keep a caller waiting for its next bytes.
 pub const SILENT_AFTER: Duration = Duration::from_secs(10);
@@ -46,7 +46,7 @@ pub trait Guard: Send + Sync {
 pub struct Hello {
     /// The versions of these messages, of the manifest, and of the compressor.
     versions: (u8, u8, String),
-    /// The digest of the manifest whose samples are wanted. `None` for indexing.
+    /// The digest of the manifest whose samples are wanted. `None` for indexing, and for a manifest itself.
     pub digest: Option<[u8; 32]>,
 }
 
@@ -66,6 +66,10 @@ pub enum Request {
     Check(SampleId),
     /// As `Read`, from a sender that will want too few samples to make a mirror for them.
     ReadFew(Vec<Piece>),
+    /// Answered by the edition and the length of this manifest, if the sender has it.
+    Offer(Edition),
+    /// As `Offer`, and its bytes follow.
+    Manifest(Edition),
 }
 
 /// Some bytes of a sample.
@@ -116,7 +120,7 @@ impl Link {
         Ok((link, hello))
     }
 
-    pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+    pub fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
         self.send_with(message, &[])
     }
 
@@ -124,6 +128,11 @@ impl Link {
     pub fn send_with(&mut self, message: &impl Serialize, bytes: &[u8]) -> io::Result<()> {
         let (sealed, stream) = (seal(message, 0), self.0.get_mut());
         stream.write_all(&[&(sealed.len() as u32).to_le_bytes()[..], &sealed].concat())?;
+        self.send_bytes(bytes)
+    }
+
+    pub fn send_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let stream = self.0.get_mut();
         stream.write_all(bytes)?;
         stream.flush()
     }

@@ -10,26 +10,29 @@
 //! | `view`, `deal` | who the senders are, and which sender holds which file |
 //! | `link`, `peers` | the messages, and calling the other senders until they count as lost |
 //! | `server`, `activity` | answering them, unless this sender's own work is stuck |
-//! | `task`, `parts`, `gathering` | indexing: asking for a file's part, making it, and gathering all |
+//! | `task`, `parts`, `checksums`, `gathering` | indexing and checking: asking for a file's part, making it, and gathering all |
+//! | `manifests` | passing the finished manifest on |
 //! | `shelf`, `reader` | samples: the copies that this sender holds, and reading from all |
 
 mod activity;
+mod checksums;
 mod deal;
 mod gathering;
 mod link;
+mod manifests;
 mod parts;
 mod peers;
 mod reader;
 mod server;
 mod shelf;
 mod task;
-
-pub use activity::Activity;
 mod view;
 
+pub use activity::Activity;
 pub use deal::Deal;
 pub use gathering::Gathering;
 pub use link::{Duplex, Guard};
 pub use reader::{SharedCorpus, read_alone};
 pub use server::ShareServer;
+pub use task::{Part, Purpose};
 pub use view::Sharing;

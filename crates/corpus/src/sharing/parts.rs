@@ -21,8 +21,9 @@ use serde::Serialize;
 
 use super::{
     activity::Activity,
+    checksums,
     link::Link,
-    task::{Method, Progress, Task},
+    task::{Method, Part, Progress, Purpose, Task},
 };
 use crate::{
     CorpusError, IndexProgress, Location, default_manifest_path,
@@ -34,7 +35,7 @@ use crate::{
     progress::ProgressMeter,
     seal::seal,
     source::{self, Patience, Source, Storage},
-    staging::{FILES_AT_ONCE, StagingFolder, mirroring},
+    staging::{FILES_AT_ONCE, StagingFolder, mirroring, mirroring_as},
     staging_path,
 };
 
@@ -52,6 +53,8 @@ pub struct PartMaker {
     staging_now: (Mutex<usize>, Condvar),
     pub activity: Activity,
     is_closed: AtomicBool,
+    /// By path, why the last reading of a file has failed.
+    failures: Mutex<FxHashMap<Vec<u8>, String>>,
 }
 
 /// The parts of one corpus.
@@ -66,18 +69,42 @@ pub struct Bench {
 #[derive(Default)]
 struct Slot {
     /// It is locked while it is made.
-    part: Mutex<Option<IndexedFile>>,
+    part: Mutex<Made>,
     /// How much of the file has been read for it, at whoever's request.
     read_bytes: AtomicU64,
     /// Some request has a thread for it.
     is_claimed: AtomicBool,
 }
 
+#[derive(Default)]
+struct Made {
+    indexed: Option<IndexedFile>,
+    /// The names of some hashes, and the checksums under them.
+    checksums: Option<(Vec<String>, Vec<String>)>,
+}
+
+impl Made {
+    fn part_for(&self, purpose: &Purpose) -> Option<Part> {
+        match purpose {
+            Purpose::Checksums(hashes) => {
+                self.checksums.as_ref().filter(|it| it.0 == *hashes).map(|it| Part::Checksums(it.1.clone()))
+            }
+            _ => self.indexed.clone().map(|it| Part::Indexed(it.into())),
+        }
+    }
+}
+
 /// Each with its samples in the bench's log. `None` for one that is declined.
-pub type Parts = Vec<Option<IndexedFile>>;
+pub type Parts = Vec<Option<Part>>;
 
 fn hash_of(value: &impl Serialize) -> u128 {
     twox_hash::XxHash3_128::oneshot(&seal(value, 0))
+}
+
+/// A file's checksums share the slot of its samples.
+fn key_of(Task { file, listed, conversion, excluded, max_bad_rows, purpose }: &Task) -> u128 {
+    let compared = matches!(purpose, Purpose::Compare { .. }).then_some(purpose);
+    hash_of(&(file, listed, conversion, excluded, max_bad_rows, compared))
 }
 
 impl PartMaker {
@@ -93,12 +120,31 @@ impl PartMaker {
             staging_now: Default::default(),
             activity: Activity::default(),
             is_closed: AtomicBool::new(false),
+            failures: Mutex::default(),
         }
     }
 
     /// Sends those who wait for parts to other holders.
     pub fn close(&self) {
         self.is_closed.store(true, Relaxed);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
+    }
+
+    pub fn failure(&self, matters: impl Fn(&[u8]) -> bool) -> Option<String> {
+        self.failures.lock().unwrap().iter().find(|it| matters(it.0)).map(|it| it.1.clone())
+    }
+
+    /// Frees the memory and the disk that its parts take.
+    pub fn forget_all(&self) {
+        self.benches.lock().unwrap().clear();
+    }
+
+    /// Whether it has been asked for any file.
+    pub fn has_read(&self) -> bool {
+        !self.benches.lock().unwrap().is_empty()
     }
 
     pub fn answer(
@@ -108,6 +154,9 @@ impl PartMaker {
         room: Option<u64>,
         tasks: &[Task],
     ) -> io::Result<()> {
+        if self.is_closed() {
+            return link.send(&Progress::Stuck).and(Err(io::ErrorKind::TimedOut.into()));
+        }
         let (count, (finish, finished)) = (tasks.len(), mpsc::channel());
         let made = thread::scope(|scope| {
             scope.spawn(move || _ = finish.send(self.make_all(method, room, tasks)));
@@ -117,8 +166,8 @@ impl PartMaker {
                 let is_unable = match &outcome {
                     Ok(Ok(_)) => false,
                     Ok(Err(CorpusError::NoRoomToStage { .. } | CorpusError::Write { .. })) => true,
-                    Ok(Err(_)) => self.is_closed.load(Relaxed),
-                    Err(_) => self.is_closed.load(Relaxed) || self.activity.is_stuck(),
+                    Ok(Err(_)) => self.is_closed(),
+                    Err(_) => self.is_closed() || self.activity.is_stuck(),
                 };
                 match outcome {
                     _ if is_unable => {
@@ -135,14 +184,16 @@ impl PartMaker {
             return (0..count).try_for_each(|_| link.send(&Progress::Declined));
         };
         for part in parts {
-            if let Some((last, earlier)) = part.as_ref().and_then(|part| part.parts.split_last()) {
+            if let Some(Part::Indexed(indexed)) = &part
+                && let Some((last, earlier)) = indexed.parts.split_last()
+            {
                 for range in earlier {
                     let sealed = bench.log.read_sealed(range).map_err(io::Error::other)?;
                     link.send_with(&Progress::Logged { bytes: sealed.len() }, &sealed)?;
                 }
                 link.send(&Progress::Samples(bench.log.read(last).map_err(io::Error::other)?))?;
             }
-            link.send(&part.map_or(Progress::Declined, |part| Progress::Done(part.into())))?;
+            link.send(&part.map_or(Progress::Declined, Progress::Done))?;
         }
         Ok(())
     }
@@ -172,7 +223,7 @@ impl PartMaker {
     fn read_bytes(&self, method: &Method, tasks: &[Task]) -> u64 {
         let bench = self.benches.try_lock().ok().and_then(|benches| benches.get(&hash_of(method)).cloned());
         let of_task = |task: &Task| {
-            let key = hash_of(task);
+            let key = key_of(task);
             let bytes = bench.as_ref()?.made.lock().unwrap().get(&key)?.read_bytes.load(Relaxed);
             Some(bytes.min(task.file.stamp.bytes))
         };
@@ -187,9 +238,17 @@ impl PartMaker {
     ) -> Result<(Arc<Bench>, Parts), CorpusError> {
         let bench = self.bench_for(method)?;
         let threads = bench.source.remote().map_or(1, |_| SMALL_OBJECTS_AT_ONCE);
-        let slot_of = |task| bench.made.lock().unwrap().entry(hash_of(task)).or_default().clone();
+        let slot_of = |task| bench.made.lock().unwrap().entry(key_of(task)).or_default().clone();
         let all = Vec::from_iter(tasks.iter().map(|task| (slot_of(task), task)));
-        let make = |(slot, task): &(Arc<Slot>, &Task)| self.make(&bench, method, room, slot, task);
+        let make = |(slot, task): &(Arc<Slot>, &Task)| {
+            let (made, path) = (self.make(&bench, method, room, slot, task), &task.file.path);
+            let mut failures = self.failures.lock().unwrap();
+            match &made {
+                Err(error) if !error.is_transient() => failures.insert(path.clone(), error.to_string()),
+                _ => failures.remove(path),
+            };
+            made
+        };
         // Every sender asks for the same parts. The first request gets threads for them, and the others only wait.
         let claimed = Vec::from_iter(all.iter().filter(|(slot, _)| !slot.is_claimed.swap(true, Relaxed)));
         let parts = self.activity.during(|| {
@@ -214,7 +273,8 @@ impl PartMaker {
         // A folder behind a link may have been mounted since the start.
         let mut known = self.corpora.iter().flat_map(|it| [it.clone(), it.absolute()]);
         let location = &known.find(|it| it.to_string() == method.corpus).ok_or_else(unknown)?;
-        let Storage::Files(source) = source::connect(location, Patience::Waits)? else {
+        let patience = if method.waits { Patience::Waits } else { Patience::Reports };
+        let Storage::Files(source) = source::connect(location, patience)? else {
             return Err(unknown());
         };
         let bench = Bench {
@@ -237,15 +297,16 @@ impl PartMaker {
         room: Option<u64>,
         Slot { part, read_bytes, .. }: &Slot,
         task: &Task,
-    ) -> Result<Option<IndexedFile>, CorpusError> {
-        let (mut slot, Task { file, .. }, source) = (part.lock().unwrap(), task, &*bench.source);
+    ) -> Result<Option<Part>, CorpusError> {
+        let (mut slot, Task { file, purpose, .. }, source) = (part.lock().unwrap(), task, &*bench.source);
         // A store checks the version at each read. A machine's own copy of a folder has other times than the asker's.
         let is_the_askers = || match source.remote() {
             Some(_) => Ok(true),
             None => source.companion(&file.path).map(|found| found.is_some_and(|(_, found)| found == *file)),
         };
-        if slot.is_some() || !key::is_contained(&file.path) || !is_the_askers()? {
-            return Ok(slot.clone());
+        let made = slot.part_for(purpose);
+        if made.is_some() || !key::is_contained(&file.path) || !is_the_askers()? {
+            return Ok(made);
         }
         let conversions = task.conversion.iter().map(|it| (file.path.clone(), it.clone())).collect();
         let exclusions = task.excluded.iter().map(|it| (file.path.clone(), it.clone())).collect();
@@ -257,7 +318,7 @@ impl PartMaker {
             exclusions: &exclusions,
             token_bytes: method.token_bytes,
             encoding: method.encoding,
-            is_indexed: false,
+            is_indexed: matches!(purpose, Purpose::Compare { .. }),
             max_bad_rows: task.max_bad_rows,
         };
         let note_progress = |progress: IndexProgress| {
@@ -267,18 +328,51 @@ impl PartMaker {
         let meter = ProgressMeter::new(&note_progress);
         let (input, lock) =
             (Input::new(source, file, &meter), || bench.staging.lock_shared(source.location()));
-        let read = |input: Input, folder| {
+        let index = |input: Input, folder| {
             bench.log.record(|on_sample| IndexedFile::read(input, context, folder, on_sample))
         };
-        let made = if FileKind::of(&file.path, method.selection.format).is_staged() {
-            let folder = lock()?;
-            self.in_its_turn(|| read(input, Some(&folder)))
-        } else if let Some(folder) = room.and_then(|_| lock().ok()) {
-            mirroring(input, &folder, |input| read(input, None))
-        } else {
-            read(input, None)
-        };
-        Ok(Some(slot.insert(made?).clone()))
+        let is_staged = FileKind::of(&file.path, method.selection.format).is_staged();
+        let for_a_mirror =
+            |file| room.filter(|_| !bench.staging.mirror_of(file).exists()).and_then(|_| lock().ok());
+        match purpose {
+            Purpose::Index if is_staged => {
+                let folder = lock()?;
+                slot.indexed = Some(self.in_its_turn(|| index(input, Some(&folder)))?);
+            }
+            Purpose::Index => {
+                slot.indexed = Some(match room.and_then(|_| lock().ok()) {
+                    Some(folder) => mirroring(input, &folder, |input| index(input, None))?,
+                    None => index(input, None)?,
+                });
+            }
+            Purpose::Checksums(hashes) => {
+                // What is wrong with its samples is said when those are asked for.
+                let read = |input: Input| {
+                    checksums::while_reading(input, hashes, |it| (!is_staged).then(|| index(it, None).ok()))
+                };
+                let (indexed, checksums) = match for_a_mirror(file).filter(|_| !is_staged) {
+                    Some(folder) => {
+                        mirroring_as(file, input, &folder, read, |it| matches!(it.0, Some(Some(_))))?
+                    }
+                    None => read(input)?,
+                };
+                slot.indexed = indexed.flatten().or(slot.indexed.take());
+                slot.checksums = Some((hashes.clone(), checksums));
+            }
+            Purpose::Compare { copy, .. } if is_staged => {
+                let folder = copy.filter(|it| !bench.staging.holds(it)).map(|_| lock()).transpose()?;
+                let read = || IndexedFile::read(input, context, folder.as_ref(), &mut |_| Ok(()));
+                slot.indexed = Some(self.in_its_turn(read)?);
+            }
+            Purpose::Compare { indexed, samples, .. } => {
+                let read = |input: Input| IndexedFile::tally(input, context);
+                slot.indexed = Some(match for_a_mirror(indexed) {
+                    Some(folder) => mirroring_as(indexed, input, &folder, read, |it| it.samples == *samples)?,
+                    None => read(input)?,
+                });
+            }
+        }
+        Ok(slot.part_for(purpose))
     }
 
     fn in_its_turn<T>(&self, stage: impl FnOnce() -> T) -> T {

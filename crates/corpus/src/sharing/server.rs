@@ -17,10 +17,11 @@ use super::{
     Guard,
     activity::Activity,
     link::{Hello, Link, Request},
+    manifests::Offers,
     parts::PartMaker,
     shelf::Shelf,
 };
-use crate::Location;
+use crate::{Location, Manifest};
 
 /// Each of 255 senders may have 32.
 const MOST_LINKS: usize = 8192;
@@ -36,6 +37,7 @@ pub struct ShareServer {
 /// All that one sender does for the others.
 pub struct Holder {
     pub parts: PartMaker,
+    pub offers: Offers,
     /// By their manifests' digests.
     shelves: Mutex<FxHashMap<[u8; 32], Arc<Shelf>>>,
     /// The staging of this sender's whole share.
@@ -54,6 +56,7 @@ impl ShareServer {
         let parts = PartMaker::new(corpus, staging_root);
         let holder = Arc::new(Holder {
             parts,
+            offers: Offers::default(),
             shelves: Mutex::default(),
             staging: Arc::default(),
             started_at: SystemTime::now(),
@@ -69,6 +72,17 @@ impl ShareServer {
     /// Frees the port, and also breaks off the answers that are under way.
     pub fn withdraw(self) {
         self.holder.parts.close();
+    }
+
+    /// From now on it reads no file for anybody, and only passes manifests on.
+    pub fn offer_only_manifests(&self) {
+        self.holder.parts.close();
+        self.holder.parts.forget_all();
+    }
+
+    /// From now on, other machines can [fetch](super::Sharing::fetch) it from this one.
+    pub fn offer(&self, manifest: &Manifest) {
+        self.holder.offers.add(manifest);
     }
 
     pub(super) fn holder(&self) -> Arc<Holder> {
@@ -126,6 +140,10 @@ impl Holder {
             match (link.receive()?, &shelf) {
                 (Request::Index { method, room_for_mirrors, tasks }, None) if is_taken => {
                     self.parts.answer(&mut link, &method, room_for_mirrors, &tasks)?
+                }
+                (Request::Offer(wanted), None) if is_taken => self.offers.answer(&mut link, wanted, false)?,
+                (Request::Manifest(wanted), None) if is_taken => {
+                    self.offers.answer(&mut link, wanted, true)?
                 }
                 (Request::Read(pieces), Some(shelf)) if is_taken => {
                     shelf.answer(&mut link, &pieces, Demand::Most)?

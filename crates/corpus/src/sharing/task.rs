@@ -8,6 +8,7 @@ use crate::{
     Selection,
     formats::{Conversion, Encoding, Excluded, Extent, ListedFile, Partitioning},
     hashing::IndexedFile,
+    manifest::{StagedCopy, Tally},
     source::File,
 };
 
@@ -19,6 +20,8 @@ pub struct Method {
     pub partitioning: Partitioning,
     pub encoding: Encoding,
     pub token_bytes: Option<NonZeroU32>,
+    /// Whether an outage of the store is waited out.
+    pub waits: bool,
 }
 
 /// A file as the asker has listed it, and what other files say of it.
@@ -29,6 +32,35 @@ pub struct Task {
     pub conversion: Option<Conversion>,
     pub excluded: Option<Excluded>,
     pub max_bad_rows: u64,
+    pub purpose: Purpose,
+}
+
+/// Why a file is read. Its holder keeps a copy in each case.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Purpose {
+    Index,
+    /// To learn its checksums under these hashes. It is indexed on the way, since that is asked for next.
+    Checksums(Vec<String>),
+    /// To learn whether it still has the samples that a manifest gives it under another stamp.
+    Compare {
+        indexed: File,
+        samples: Tally,
+        copy: Option<StagedCopy>,
+    },
+}
+
+/// What a holder has found out about a file.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Part {
+    /// It lists its samples only for [`Purpose::Index`].
+    Indexed(Box<IndexedFile>),
+    Checksums(Vec<String>),
+}
+
+impl Part {
+    pub fn indexed(self) -> Option<IndexedFile> {
+        if let Self::Indexed(indexed) = self { Some(*indexed) } else { None }
+    }
 }
 
 /// The answer to one task is any number of the first three, and then one of the others.
@@ -43,7 +75,7 @@ pub enum Progress {
         bytes: usize,
     },
     Samples(Vec<Extent>),
-    Done(Box<IndexedFile>),
+    Done(Part),
     /// The holder has another version of the file, or cannot read it. The asker reads it, and so learns of any error.
     Declined,
     /// The holder has long read nothing, cannot write to its disk, or has withdrawn. This ends the answer to all tasks.

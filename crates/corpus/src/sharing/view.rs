@@ -49,6 +49,16 @@ impl Sharing {
         self.own.iter().for_each(|(_, holder)| holder.staging.note_progress());
     }
 
+    /// Whether this sender has read any file for the others.
+    pub(crate) fn has_read(&self) -> bool {
+        self.own.as_ref().is_some_and(|(_, holder)| holder.parts.has_read())
+    }
+
+    /// Why this sender could not read or keep a file that it was asked for, and whose path `matters`.
+    pub(crate) fn failure(&self, matters: impl Fn(&[u8]) -> bool) -> Option<String> {
+        self.own.as_ref()?.1.parts.failure(matters)
+    }
+
     /// When this sender began to answer the others.
     pub(crate) fn started_at(&self) -> Option<SystemTime> {
         self.own.as_ref().map(|(_, holder)| holder.started_at)

@@ -110,6 +110,16 @@ impl StagingFolder {
         Ok(LockedFolder { folder: self, lock: lock.map_err(CorpusError::writing(&self.path))? })
     }
 
+    /// Lets `delete` free room, unless somebody is staging here, who may be waiting for a store.
+    pub fn tidy(&self, delete: impl FnOnce(&LockedFolder)) {
+        let is_ours = self.path.is_dir() && room::is_ours(&self.path);
+        if let Some(Ok(Some(lock))) = is_ours.then(|| Lock::if_free(&self.lock_path())) {
+            let locked = LockedFolder { folder: self, lock };
+            locked.remove_files(UNFINISHED_EXTENSION, |path| is_abandoned(path, &locked.lock));
+            delete(&locked);
+        }
+    }
+
     /// Clears away what processes that died left unfinished, unless somebody is staging here.
     pub fn remove_abandoned(&self) -> io::Result<()> {
         let Some(lock) = Lock::if_free(&self.lock_path())? else { return Ok(()) };
@@ -168,9 +178,10 @@ impl LockedFolder<'_> {
         self.remove_lists_of_no_copy();
     }
 
+    /// A list is there a moment before its copy, so a new one stays while others may be staging.
     fn remove_lists_of_no_copy(&self) {
         self.remove_files(contents::EXTENSION, |path| {
-            contents::subjects(path).is_some_and(|(copy, _)| !copy.exists())
+            contents::subjects(path).is_some_and(|(copy, _)| !copy.exists()) && is_abandoned(path, &self.lock)
         });
     }
 
@@ -182,10 +193,11 @@ impl LockedFolder<'_> {
         }
     }
 
-    pub fn keep_only_mirrors_of<'f>(&self, files: impl Iterator<Item = &'f File>) {
+    /// As [`Self::keep_only`], and also for mirrors.
+    pub fn keep_only_copies_of<'f>(&self, staged: &[StagedFile], files: impl Iterator<Item = &'f File>) {
         let wanted: FxHashSet<_> = files.map(|file| self.folder.mirror_of(file)).collect();
         self.remove_files(MIRROR_EXTENSION, |path| !wanted.contains(path));
-        self.remove_lists_of_no_copy();
+        self.keep_only(staged);
     }
 
     pub fn check_room(&self, bytes: u64) -> Result<(), CorpusError> {

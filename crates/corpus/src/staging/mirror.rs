@@ -66,13 +66,24 @@ pub fn mirroring<T>(
     folder: &LockedFolder,
     read: impl FnOnce(Input) -> Result<T, CorpusError>,
 ) -> Result<T, CorpusError> {
-    let Ok(draft) = Draft::begin(input.file, folder) else { return read(input) };
+    mirroring_as(input.file, input, folder, read, |_| true)
+}
+
+/// Likewise, as the mirror of the file that a manifest has under another stamp, if the input proves to be the same.
+pub fn mirroring_as<T>(
+    indexed: &File,
+    input: Input,
+    folder: &LockedFolder,
+    read: impl FnOnce(Input) -> Result<T, CorpusError>,
+    is_the_same: impl FnOnce(&T) -> bool,
+) -> Result<T, CorpusError> {
+    let Ok(draft) = Draft::begin(indexed, folder) else { return read(input) };
     let is_whole = AtomicBool::new(true);
     let keep = |offset, bytes: &[u8]| {
         is_whole.fetch_and(is_whole.load(Relaxed) && draft.file.write_all_at(bytes, offset).is_ok(), Relaxed);
     };
     let outcome = read(Input { on_read: Some(&keep), ..input })?;
-    if is_whole.into_inner() {
+    if is_whole.into_inner() && is_the_same(&outcome) {
         _ = draft.finish();
     }
     Ok(outcome)

@@ -17,7 +17,9 @@ mod writer;
 pub use aside::Aside;
 pub use erasure::{Erasure, is_zeros};
 pub use folder::{LockedFolder, StagingFolder};
-pub use mirror::{LEAST_FILE_BYTES, LEAST_MIRRORED_BYTES, download_mirror, mirroring, room_for_mirrors};
+pub use mirror::{
+    LEAST_FILE_BYTES, LEAST_MIRRORED_BYTES, download_mirror, mirroring, mirroring_as, room_for_mirrors,
+};
 pub use restore::restore;
 pub use room::{
     RoomKeeper, StagingDisk, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,

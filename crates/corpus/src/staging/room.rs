@@ -302,7 +302,7 @@ impl Mirrors {
     }
 }
 
-fn is_ours(folder: &Path) -> bool {
+pub(super) fn is_ours(folder: &Path) -> bool {
     refuse_planted(folder).is_ok() && !belongs_to_another_user(folder)
 }
 

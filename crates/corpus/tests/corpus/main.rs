@@ -6,6 +6,7 @@ mod large;
 mod pinning;
 mod s3;
 mod shards;
+mod sharing;
 mod staging;
 mod support;
 mod synthetic;

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use reshuffle_corpus::{
     CorpusError,
     vet::{
-        Doubt, DoubtKind, File, FileKind, Input, NamedHash, Source, Verdict, extension, file_name, folder_of,
-        hash_of_checksums, on_threads, read_pieces,
+        ByHolders, Doubt, DoubtKind, File, FileKind, Input, NamedHash, Source, Verdict, extension, file_name,
+        folder_of, hash_of_checksums, on_threads, read_pieces,
     },
 };
 
@@ -100,7 +100,7 @@ impl Vetting<'_> {
     }
 
     /// Reads each shard that has a checksum.
-    pub fn find_wrong_checksum(&self, checksums: &Checksums) -> Verdict {
+    pub fn find_wrong_checksum(&self, checksums: &Checksums, by_holders: ByHolders) -> Verdict {
         let unread = checksums.lists.iter().find_map(|list| {
             let (shard, flaw) = list.unchecked.zip(list.flaw.as_ref())?;
             let problem = format!("cannot be checked until {} {flaw}", self.source.name(&list.path));
@@ -115,8 +115,15 @@ impl Vetting<'_> {
                 by_shard.entry(&claim.shard.path).or_default().push((list, claim));
             }
         }
-        let threads = self.source.useful_concurrency();
-        let doubts = on_threads(threads, by_shard.into_values().collect(), |it| self.hold_to(&it))?;
+        let hashes_in =
+            |claims: &[(&List, _)]| Vec::from_iter(claims.iter().map(|(list, _)| list.hash.clone()));
+        let known = by_holders(&by_shard.iter().map(|(&path, it)| (path.clone(), hashes_in(it))).collect())?;
+        let hold = |(path, claims): (_, Vec<_>)| {
+            let known = known.get(path).filter(|it: &&Vec<_>| it.len() == claims.len()).cloned();
+            let found = known.map_or_else(|| self.checksums_for(&claims), |it| Ok(Some(it)))?;
+            Ok::<_, CorpusError>(found.and_then(|found| self.hold_to(&claims, found)))
+        };
+        let doubts = on_threads(self.source.useful_concurrency(), by_shard.into_iter().collect(), hold)?;
         Ok(doubts.into_iter().flatten().min_by(|a, b| a.name.cmp(&b.name)))
     }
 
@@ -176,8 +183,8 @@ impl Vetting<'_> {
         Ok(Some(List { path: path.clone(), hash, claims, flaw, unchecked }))
     }
 
-    /// The claims are all of one shard.
-    fn hold_to(&self, claims: &[(&List, &Claim)]) -> Verdict {
+    /// The claims are all of one shard. `None` if that cannot be read.
+    fn checksums_for(&self, claims: &[(&List, &Claim)]) -> Result<Option<Vec<String>>, CorpusError> {
         let shard = claims[0].1.shard;
         let mut hashes = Vec::from_iter(
             claims.iter().map(|(list, _)| NamedHash::new(&list.hash).expect("a list has a known hash")),
@@ -186,8 +193,11 @@ impl Vetting<'_> {
             hashes.iter_mut().for_each(|it| it.update(piece));
             Ok(())
         });
-        let problem = claims.iter().zip(hashes).find_map(|((list, claim), hash)| {
-            let found = hash.finish();
+        Ok(if_readable(self.source, read)?.map(|()| hashes.into_iter().map(NamedHash::finish).collect()))
+    }
+
+    fn hold_to(&self, claims: &[(&List, &Claim)], checksums: Vec<String>) -> Option<Doubt> {
+        let problem = claims.iter().zip(checksums).find_map(|((list, claim), found)| {
             let is_right =
                 claim.lines.iter().any(|(_, digits)| digits.eq_ignore_ascii_case(found.as_bytes()));
             let name =
@@ -195,9 +205,7 @@ impl Vetting<'_> {
             let (list, name) = (self.source.name(&list.path), name.unwrap_or_default());
             (!is_right).then(|| format!("does not have the checksum that {list} gives{name}"))
         });
-        Ok(if_readable(self.source, read)?
-            .and(problem)
-            .map(|it| Doubt::new(DoubtKind::ShortShard, self.source.name(&shard.path), it)))
+        problem.map(|it| Doubt::new(DoubtKind::ShortShard, self.source.name(&claims[0].1.shard.path), it))
     }
 }
 

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, num::NonZeroU32, path::PathBuf, sync::Mutex};
 use reshuffle_corpus::{
     CorpusError, Selection,
     vet::{
-        DoubtKind, Exclusions, FileKind, Filter, LaterChecks, ListedCorpus, Outside, ReadCorpus, Source,
-        Verdict, Vetted, Vetter,
+        ByHolders, DoubtKind, Exclusions, FileKind, Filter, LaterChecks, ListedCorpus, Outside, ReadCorpus,
+        Source, Verdict, Vetted, Vetter,
     },
 };
 
@@ -117,10 +117,11 @@ impl LaterChecks for Vetting<'_> {
         &self,
         notices: &mut Vec<String>,
         is_wanted: &dyn Fn() -> Result<bool, CorpusError>,
+        by_holders: ByHolders,
     ) -> Verdict {
         let mut checksums = self.read_checksums()?;
         notices.append(&mut checksums.notices);
-        if is_wanted()? { self.find_wrong_checksum(&checksums) } else { Ok(None) }
+        if is_wanted()? { self.find_wrong_checksum(&checksums, by_holders) } else { Ok(None) }
     }
 }
 
