@@ -1,4 +1,4 @@
-"""Open bugs on the links between machines. Each test asserts what should hold."""
+"""A launch of a job whose record has a long list of dropped samples."""
 
 import array
 import random
@@ -7,9 +7,8 @@ import subprocess
 
 import pytest
 
-from cluster import GaveUp, in_parallel, output_of
+from cluster import in_parallel, output_of
 from launches import finish
-from open_bugs import bug_shows
 
 pytestmark = pytest.mark.slow
 
@@ -53,8 +52,7 @@ def read_an_epoch(machines, epoch):
 def test_a_machine_on_a_slow_link_joins_a_relaunch_after_a_large_takedown(network, start_after_a_takedown):
     read_an_epoch([start_after_a_takedown(host, 2) for host in "ab"], 0)
     network.sh("b", "tc qdisc add dev eth0 root tbf rate 150kbit burst 10k limit 30k")
-    with bug_shows(GaveUp):
-        read_an_epoch([start_after_a_takedown(host, 2) for host in "ab"], 1)
+    read_an_epoch([start_after_a_takedown(host, 2) for host in "ab"], 1)
 
 
 def test_the_head_does_not_get_a_large_takedown_from_every_machine(network, start_after_a_takedown):
@@ -67,5 +65,4 @@ def test_the_head_does_not_get_a_large_takedown_from_every_machine(network, star
     before = bytes_to_the_head()
     head, *_ = [start_after_a_takedown(host, 6) for host in "abcde"]
     head.await_line("5 of 6")
-    with bug_shows():
-        assert bytes_to_the_head() - before <= 2 * LIST_BYTES
+    assert bytes_to_the_head() - before <= 2 * LIST_BYTES
