@@ -17,7 +17,12 @@ A worker still tries four of them at a time, and any word from one overrules the
 
 Simulated seconds from the loss of a quarter of the workers and of 16 senders, as an exchange begins. The first figure is until all others hold their slices. The second is until their next epoch, with `--evict-after 3s`.
 
-TABLE
+| workers | without the list | with it | without, if the rack is scattered and has the leader | with it |
+|---|---|---|---|---|
+| 64 | 12.2, 8.2 | 8.4, 5.1 | 13.1, 12.3 | 11.6, 9.2 |
+| 96 | 17.1, 10.4 | 8.4, 5.2 | 18.1, 14.1 | 12.5, 9.6 |
+| 256 | 32.2, 19.4 | 8.4, 5.3 | | 12.4, 9.6 |
+| 1,000 | | 8.4, 5.3 | | |
 
 **What it cost.** Two short messages to each worker whenever one falls silent and returns. An owner that has lost only its master, for over 8 s, may be given up untried if more than four are listed.
 Owners that the master hears and a worker cannot reach are still found one after the other.
