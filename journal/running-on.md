@@ -86,7 +86,7 @@ Its jobs from 27000000000 on have slow ports, and spend much of their time runni
 - **A worker took the next stream for over, and fetched it.** It sent no probe, since its hold ended only later in the same turn.
 
 I found one more by reading. **After a restart, the plan for the goal freed what had come ahead,** whose side information was gone: 66% more bytes in two epochs of a script.
-A disk that has all of the goal's slice now keeps all else until the release. That does not hold once the job has dropped samples, since only a plan's freeing erases their XORs.
+A disk that has all of the goal's slice now keeps all else until the release. That does not hold in the epoch of a drop, since only a plan's freeing erases its XORs. [At first it held in no later one either](bugs/workers/an-old-drop-cost-what-had-come-ahead.md).
 
 A later sweep of the merged code ran 47,500 fresh seeds of all kinds, and 15 failed. One was [the simulation's own bug](bugs/tests/a-slow-port-outlasted-the-faults.md), and one [an older bug](bugs/transports/an-early-start-that-lacked-only-its-repeats.md).
 Nine show three [open costs](open-bugs.md). The other four have both rounds and slow ports, which the judges of a job with no fault do not allow for. In three, a fetch that was under way as an epoch ended counted towards the next, and the totals were right.

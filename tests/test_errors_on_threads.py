@@ -114,6 +114,14 @@ def test_a_transforms_error_that_a_prefetcher_swallows_skips_no_batch(job, place
     assert (loader.next_epoch, fails_at_exit()) == (0, True), f"after {len(flat(batches))} samples"
 
 
+def test_a_new_loader_excuses_a_swallowed_error_only_if_it_names_that_epoch(job):
+    assert isinstance(error_on_a_thread(list, failing_at(job, 20)), ValueError)
+    new_loader(job.socket("w0")).set_epoch(1)
+    assert fails_at_exit()
+    new_loader(job.socket("w0")).set_epoch(0)
+    assert not fails_at_exit()
+
+
 ENDS_BESIDE_A_PREFETCHER = """
 import atexit, sys, threading, time
 import reshuffle

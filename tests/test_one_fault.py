@@ -83,6 +83,25 @@ def test_a_full_disk_is_named_never_acknowledged_and_outlived(up, corpus):
     wait_until(lambda: not cluster.worker_status("w1")["problem"], "the complaint is withdrawn")
 
 
+def test_a_call_that_came_while_a_worker_had_no_descriptor_left_is_accepted_later(up, corpus):
+    cluster = up(1)
+    cluster.epoch(0)
+    pid = cluster.nodes["w0"]["pid"]
+    roomy = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (0, roomy[1]))
+    with socket.socket(socket.AF_UNIX) as caller:
+        caller.connect(str(cluster.socket("w0")))
+        caller.shutdown(socket.SHUT_WR)
+        wait_until(
+            lambda: "cannot accept" in (cluster.run / "logs/w0.log").read_text(), "the worker fails to accept"
+        )
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, roomy)
+        caller.settimeout(PATIENCE_S)
+        while caller.recv(4096):  # the worker hangs up on a caller that has nothing to say
+            pass
+    assert_whole(cluster.epoch(1), corpus)
+
+
 @pytest.mark.parametrize("failing", ["syncs", "writes"])
 def test_a_disk_that_fails_as_the_store_opens_is_named_and_outlived(up, corpus, failing):
     with Disks() as disks, up(3, environment=disks.environment) as cluster, ThreadPoolExecutor() as threads:

@@ -2,8 +2,12 @@
 
 import contextlib
 import math
+import os
+import resource
 import shutil
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
 
@@ -126,3 +130,19 @@ def test_an_impersonated_google_login_keeps_to_retry_after(cloud, monkeypatch): 
     output_of("index", f"gs://{OBJECTS}")
     with bug_shows():
         assert len(refused) == 1
+
+
+def test_more_threads_may_wait_for_an_epoch_than_their_worker_may_open_files(up):
+    cluster = up(1)
+    cluster.epoch(0)
+    pid, master = (cluster.nodes[it]["pid"] for it in ("w0", "m0"))
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (64, 64))
+    with cluster.connect("w0") as worker, ThreadPoolExecutor(150) as threads:
+        os.kill(master, signal.SIGSTOP)
+        parts = [threads.submit(worker.epoch, 1, timeout=20) for _ in range(150)]
+        wait_until(
+            lambda: "cannot accept" in (cluster.run / "logs/w0.log").read_text(), "w0 has no file left"
+        )
+        os.kill(master, signal.SIGCONT)
+        with bug_shows(reshuffle.Error):
+            assert all(it.result() for it in parts)

@@ -140,6 +140,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Trainers with no process group guessed](trainers/trainers-with-no-group.md)
 - [A save took a count from before a restart](trainers/a-save-took-a-count-from-before-a-restart.md)
 - [A shortage of threads ended a rank's listener](trainers/a-shortage-of-threads-ended-the-listener.md)
+- [A loader from before the process group kept the ranks that it had guessed](trainers/a-loader-kept-the-ranks-that-it-had-guessed.md)
+- [A new loader hid a prefetcher's error](trainers/a-new-loader-hid-a-prefetchers-error.md)
 
 ## Corpora and stores
 
@@ -503,6 +505,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Long keys brought a needless repack](workers/long-keys-brought-a-needless-repack.md)
 - [Long keys took the spare of short rows](workers/long-keys-took-the-spare.md)
 - [Rounds that fitted neither the disk nor the reads](workers/rounds-that-did-not-fit.md)
+- [After any drop, a restart threw the next epoch away](workers/an-old-drop-cost-what-had-come-ahead.md)
+- [A node that had run out of descriptors never accepted those who waited](workers/callers-were-never-accepted.md)
 
 ## Senders and transports
 

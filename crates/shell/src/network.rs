@@ -38,6 +38,7 @@ use crate::{
 const WAKER: Token = Token(usize::MAX);
 const LISTENER: Token = Token(usize::MAX - 1);
 const LISTENER_FOR_WORKERS: Token = Token(usize::MAX - 2);
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// Keeps a flood of callers from starving the links.
 const ACCEPTS_PER_TURN: usize = 256;
 /// To wake for a message costs more than to read it. So a node that gathers messages sleeps this long between turns for
@@ -66,6 +67,8 @@ pub struct Network {
     check_address_at: Time,
     /// A listener may have callers waiting.
     has_callers: bool,
+    /// Callers could not be accepted. A listener tells only of new ones, so it is tried again then.
+    accept_again_at: Option<Time>,
     security: Security,
     /// The addresses at which this node's credentials, or its user, have not matched.
     mismatches: BTreeSet<String>,
@@ -116,6 +119,7 @@ impl Network {
             listen_link: None,
             check_address_at: Time::ZERO,
             has_callers: false,
+            accept_again_at: None,
             security,
             mismatches: BTreeSet::new(),
             fatal_mismatches: 1,
@@ -282,6 +286,7 @@ impl Network {
 
     /// Waits for events, notes them, and accepts callers.
     fn wait(&mut self, events: &mut Events, timeout: Duration) -> io::Result<()> {
+        let timeout = self.accept_again_at.map_or(timeout, |at| timeout.min(at.saturating_sub(self.now())));
         match self.poll.poll(events, Some(timeout)) {
             // Poll again: a process that was stopped and continued must see what came meanwhile before its
             // timers fire.
@@ -297,7 +302,8 @@ impl Network {
                 Token(link) => self.links.note_event(LinkId(link as u64), event),
             }
         }
-        if self.has_callers {
+        if self.has_callers || self.accept_again_at.is_some_and(|at| self.now() >= at) {
+            self.accept_again_at = None;
             self.has_callers = self.accept(false) | self.accept(true);
         }
         Ok(())
@@ -330,7 +336,9 @@ impl Network {
                 // Most likely the descriptors have run out, so take one from a caller without credentials.
                 Err(_) if self.links.drop_oldest_handshake() => {}
                 Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
+                    self.accept_again_at = Some(self.now() + ACCEPT_AGAIN_AFTER);
+                    let line = format_args!("cannot accept a connection: {error}; check `ulimit -n`");
+                    self.warn_now_and_then(self.now(), line);
                     return false;
                 }
             }

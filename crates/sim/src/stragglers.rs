@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshuffle_node::Memory;
-use reshuffle_plan::SchemeKind;
+use reshuffle_plan::{SampleId, SchemeKind, grid::CorpusChange};
 use reshuffle_store::File;
 
 use crate::{
@@ -102,6 +102,8 @@ pub struct Upsets {
     pub has_damage: bool,
     /// Two steps' time later, every other worker restarts.
     pub has_restarts: bool,
+    /// The job has readers, and dropped a sample some epochs ago.
+    pub has_an_old_drop: bool,
 }
 
 fn releases(count: usize) -> impl Fn(&World) -> bool {
@@ -109,14 +111,23 @@ fn releases(count: usize) -> impl Fn(&World) -> bool {
 }
 
 /// A job with no fault, whose disks have room for a whole step ahead.
-fn job_after_its_first_step() -> Result<World, String> {
+fn job_after_its_first_step(has_an_old_drop: bool) -> Result<World, String> {
     let mut scenario =
         Scenario::plain(MemoryCorpus::new(vec![2000; 320], u32::MAX), 8, &mut Random::new(0, "run on"));
     (scenario.link.bits_per_second, scenario.fault_mix) = (Some(1_000_000), FaultMix::Random);
     (scenario.relays, scenario.longest_training) = (1, Duration::from_millis(20));
     scenario.workers.iter_mut().for_each(|worker| worker.own_spare = Some(3.5));
+    if has_an_old_drop {
+        scenario.spec = scenario.spec.clone().with_readers(8);
+        scenario.spec.scheme = SchemeKind::Grid;
+    }
     let mut world = World::new(scenario, 0, Trace::default());
     world.launcher.borrow_mut().restless = false;
+    if has_an_old_drop {
+        ensure!(world.run_until(world.now + 60 * STEP, releases(1))?, "script: no epoch was released");
+        world.request_change(Host::Master(0), CorpusChange::Drop([SampleId(0)].into_iter().collect()));
+        ensure!(world.run_until(world.now + 60 * STEP, releases(4))?, "script: no epoch follows the drop");
+    }
     ensure!(world.run_until(world.now + 60 * STEP, releases(2))?, "script: no step was released");
     Ok(world)
 }
@@ -124,7 +135,7 @@ fn job_after_its_first_step() -> Result<World, String> {
 /// A worker has its slice before its trainer asks, and turns ahead. Some of that slice goes bad, its hashes expire, and the
 /// master restarts. The worker must mend the slice before it tells the new master that it is ready.
 pub fn restart_the_master_over_old_hashes() -> Verdict {
-    let mut world = job_after_its_first_step()?;
+    let mut world = job_after_its_first_step(false)?;
     world.pause(Host::Trainer(1, 0), world.now + 3 * STEP / 2);
     world.run_for(STEP / 2)?;
     world.network.cut(Host::Relay(0), Host::Worker(0), world.now + 9 * STEP);
@@ -142,7 +153,8 @@ pub fn restart_the_master_over_old_hashes() -> Verdict {
 
 /// Returns the bytes of packets from the second step to two releases later.
 pub fn bytes_around_a_run_on(upsets: Upsets) -> Result<u64, String> {
-    let mut world = job_after_its_first_step()?;
+    let mut world = job_after_its_first_step(upsets.has_an_old_drop)?;
+    let released = world.judge.link.payload_by_release.len();
     world.run_for(STEP / 2)?;
     if upsets.has_damage {
         let disk = world.folders[0].disk.clone();
@@ -157,8 +169,9 @@ pub fn bytes_around_a_run_on(upsets: Upsets) -> Result<u64, String> {
     if upsets.has_restarts {
         (1..8).for_each(|worker| world.stop(Host::Worker(worker), STEP / 10, true));
     }
-    ensure!(world.run_until(world.now + 60 * STEP, releases(4))?, "stuck: no epoch follows");
-    Ok(world.judge.link.payload_by_release[3] - world.judge.link.payload_by_release[1])
+    ensure!(world.run_until(world.now + 60 * STEP, releases(released + 2))?, "stuck: no epoch follows");
+    let totals = &world.judge.link.payload_by_release;
+    Ok(totals[released + 1] - totals[released - 1])
 }
 
 impl World {

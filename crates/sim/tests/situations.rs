@@ -78,16 +78,19 @@ fn a_worker_that_is_ahead_is_not_ready_for_a_new_master_on_old_hashes() {
 
 #[test]
 fn workers_that_restart_ahead_of_a_release_keep_what_the_next_stream_has_brought() {
-    let upsets = |has_restarts| Upsets { has_a_straggler: true, has_restarts, has_damage: false };
-    let [calm, restarted] = [false, true].map(|it| bytes_around_a_run_on(upsets(it)).unwrap());
-    assert!(restarted <= calm + calm / 10, "{restarted} bytes with the restarts, and {calm} without");
+    for has_an_old_drop in [false, true] {
+        let upsets =
+            |has_restarts| Upsets { has_a_straggler: true, has_restarts, has_an_old_drop, has_damage: false };
+        let [calm, restarted] = [false, true].map(|it| bytes_around_a_run_on(upsets(it)).unwrap());
+        assert!(restarted <= calm + calm / 10, "{restarted} bytes with the restarts, and {calm} without");
+    }
 }
 
 #[test]
 #[ignore = "a known issue"]
 fn a_worker_that_is_behind_and_has_to_fetch_keeps_the_next_stream() {
     let bytes = |has_a_straggler, has_damage| {
-        bytes_around_a_run_on(Upsets { has_a_straggler, has_damage, has_restarts: false }).unwrap()
+        bytes_around_a_run_on(Upsets { has_a_straggler, has_damage, ..Upsets::default() }).unwrap()
     };
     let (apart, both) = (bytes(true, false).max(bytes(false, true)), bytes(true, true));
     assert!(

@@ -115,12 +115,12 @@ impl EpochState {
     }
 
     /// A disk that has been ahead has given side information up for samples of the next step, so it keeps those. It
-    /// shows by having all of the goal's slice. XORs of dropped samples go only if a plan frees them.
+    /// shows by having all of the goal's slice. XORs of dropped samples go only if the plan that follows the drop frees them.
     pub(super) fn keeping_what_came_ahead(&self, share: Share, cache: &SampleCache) -> Share {
         let may_have_been_ahead = self.was_ahead_after == self.job.serial()
             && !self.is_ahead()
             && (share.stream, self.spec.rounds()) == (Stream::Step, 1)
-            && self.spec.removals().is_empty()
+            && !self.spec.has_dropped_since(self.job.serial())
             && self.is_member()
             && share.slice().all(|sample| cache.plan().holds(sample));
         if may_have_been_ahead { share.also_keeping(cache.plan().held()) } else { share }

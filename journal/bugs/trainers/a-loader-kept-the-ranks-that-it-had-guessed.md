@@ -1,0 +1,11 @@
+# A loader from before the process group kept the ranks that it had guessed
+
+**Found by** a tester of the Python client. 0.5.0 has it.
+
+**How it showed.** Under `mp.spawn` or Lightning's own launcher, no variable names the local ranks. After `gather()` a state had one rank's position for all, and a resume lost 8 samples. `len(loader)` was twice an epoch's, so Lightning took 12 steps of 14, and never validated.
+
+**Cause.** The dataset learns its ranks at its first epoch. The loader had worked out its name, its length and whether it was alone as it was made.
+
+**Fix.** It works them out again once there is a group. A state with several ranks' positions makes it learn the ranks as it is loaded. If such a state was loaded before any group, and the guess proves wrong, the first pass raises.
+
+**Test.** `test_a_loader_from_before_the_process_group_takes_its_rank_from_that`.
