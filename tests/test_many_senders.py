@@ -9,7 +9,6 @@ import pytest
 
 from cluster import PATIENCE_S, wait_until
 from launches import finish
-from open_bugs import bug_shows
 from test_shares import small_disk  # noqa: F401
 from test_store_lives import read
 from test_store_passes import PEERS, RELAY, is_from, job  # noqa: F401
@@ -67,7 +66,7 @@ def test_they_serve_one_another_the_scattered_samples_of_a_mix(job):  # noqa: F8
 
 
 def test_several_silent_senders_cost_a_refill_only_one_wait(job):  # noqa: F811
-    """A sender gives a silent one 10 s. Which of them a refill meets is a matter of chance."""
+    """A sender gives silent ones 10 s, all at the same time."""
     flags = ("--job", "j", "--spare", 0)
     job.use_shards("tar", [0.25] * 120)
     job.machines = [job.start(host, rank, 12, *flags) for rank, host in enumerate(HOSTS[:12])]
@@ -77,5 +76,4 @@ def test_several_silent_senders_cost_a_refill_only_one_wait(job):  # noqa: F811
     job.machines[11].cut_power()
     job.machines[11], began = job.start("x", 11, 12, *flags), time.monotonic()
     job.train(2)
-    with bug_shows():
-        assert time.monotonic() - began < 20
+    assert time.monotonic() - began < 20

@@ -12,6 +12,8 @@ use crate::{Action, LinkId, Outbox, Time, machine::ms};
 pub const RELAYS_FIND_A_MASTER_WITHIN: Duration = ms(500);
 const REDIAL_AFTER: Duration = ms(100);
 const PING_AFTER: Duration = ms(500);
+/// Once one ping has had no answer for so long, all quiet links are pinged.
+const PING_ALL_AFTER: Duration = ms(1000);
 /// A relay that has not answered a hello by then is not waited for, though it still may answer.
 const GREETING_TAKES: Duration = ms(500);
 /// A link is closed when a hello or a ping has had no answer for this long.
@@ -222,6 +224,9 @@ impl<S: Default> RelayLinks<S> {
             tracing::debug!(relay = relay.listed.address, "stopped listening to an unlisted relay");
             self.lost.extend(relay.hang_up(out));
         }
+        // Others may have been lost with it. To find that out as each is needed would cost a wait for each.
+        let is_one_silent =
+            self.links().any(|it| matches!(it.phase, Phase::Pinged { at } if now >= at + PING_ALL_AFTER));
         for relay in &mut self.relays {
             if mem::take(&mut relay.keeps_stalling) {
                 out.actions.push(Action::TrySmallPackets);
@@ -244,7 +249,9 @@ impl<S: Default> RelayLinks<S> {
                         relay.note_stall(now);
                         self.lost.extend(relay.hang_up(out));
                     }
-                    Phase::Heard { at } if now >= at + PING_AFTER && is_awaited(&link.state) => {
+                    Phase::Heard { at }
+                        if now >= at + PING_AFTER && (is_one_silent || is_awaited(&link.state)) =>
+                    {
                         out.send(link.id, &ToRelay::Ping);
                         link.phase = Phase::Pinged { at: now };
                         if self.is_in_a_hurry && link.patience == GIVE_UP_AFTER {

@@ -103,6 +103,9 @@ pub type OnGoal = Box<dyn Fn(&JobSpec, Option<u64>)>;
 /// Is told the job's name and settings whenever a master gives them, before any read by them.
 pub type OnWelcome = Box<dyn FnMut(Option<&JobName>, &JobSpec)>;
 
+/// Is told which holders the master hears, and for how long those that it has ceased to hear have been silent.
+pub type OnHolders = Box<dyn Fn(Vec<u32>, Duration)>;
+
 pub struct Sender {
     voucher_secret: [u8; 32],
     incarnation: Incarnation,
@@ -116,6 +119,10 @@ pub struct Sender {
     spec: Option<JobSpec>,
     on_goal: OnGoal,
     on_demand: Box<dyn Fn(Demand)>,
+    /// Its number among the senders that divide the corpus's files.
+    holder: Option<(u32, OnHolders)>,
+    /// When the master that last named the holders was last heard, and whether that is the present one.
+    holders_known_at: Option<(Time, bool)>,
     has_peers: bool,
     on_welcome: OnWelcome,
     eraser: Eraser,
@@ -163,6 +170,8 @@ impl Sender {
             is_lossless: false,
             on_goal: Box::new(|_, _| ()),
             on_demand: Box::new(drop),
+            holder: None,
+            holders_known_at: None,
             has_peers: false,
             on_welcome: Box::new(|_, _| ()),
             eraser: Box::new(|_, serial| ErasureReport { serial, problem: None }),
@@ -199,6 +208,11 @@ impl Sender {
     /// Has it say before each goal how much of the corpus that reads one sample at a time.
     pub fn telling_of_demand(self, on_demand: impl Fn(Demand) + 'static) -> Self {
         Self { on_demand: Box::new(on_demand), ..self }
+    }
+
+    /// For one of several senders that divide the corpus's files.
+    pub fn hold_share(&mut self, number: u32, on_holders: OnHolders) {
+        self.holder = Some((number, on_holders));
     }
 
     /// For a sender that may have staged copies.
@@ -274,6 +288,14 @@ impl Sender {
             Order::OtherCorpus { corpus, line, paths } => {
                 (self.wanted_manifest, self.jobs_paths) = (Some(corpus), paths);
                 out.fail(line);
+            }
+            Order::Holders { heard, silent_for } => {
+                // Whom a new master does not hear may have been lost with the last.
+                let since = self.holders_known_at.replace((now, true)).filter(|(_, is_present)| !is_present);
+                let silent_for = since.map_or(silent_for, |(at, _)| now.saturating_sub(at));
+                if let Some((_, on_holders)) = &self.holder {
+                    on_holders(heard, silent_for);
+                }
             }
             Order::CopyAhead => {
                 (self.on_demand)(Demand::AllSoon);
@@ -481,6 +503,7 @@ impl Sender {
             store: (self.store_traffic)(),
             memory_bytes: Some(self.memory.bytes),
             file_order: self.surveyor.line_up().map(|line_up| line_up.current_offer().into()),
+            holder: self.holder.as_ref().map(|(number, _)| *number),
             mtu: self.transport.mtu(),
             erasure: (self.spec.as_ref().filter(|spec| erasure::is_due_by(spec, self.goal_serial)))
                 .map(|spec| (self.eraser)(spec, self.goal_serial)),
@@ -503,8 +526,14 @@ impl Machine for Sender {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if !self.master.is(link) {
             self.transport.receive(now, link, &body, out);
-        } else if let Some(order) = self.master.receive(now, link, &body, out) {
-            self.obey(now, order, out);
+        } else {
+            if let Some((at, is_present)) = &mut self.holders_known_at {
+                *is_present &= self.master.is_welcomed();
+                *at = if *is_present { now } else { *at };
+            }
+            if let Some(order) = self.master.receive(now, link, &body, out) {
+                self.obey(now, order, out);
+            }
         }
         self.handle_transport_events(out);
     }

@@ -50,6 +50,7 @@ mod replaced;
 mod run;
 mod scenario;
 mod shards;
+pub mod silent_nodes;
 mod slow_relays;
 mod split;
 pub mod stragglers;

@@ -452,6 +452,9 @@ pub struct SenderReport {
     /// Present if it can send a stream in file order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_order: Option<Box<FileOrderOffer>>,
+    /// Its number among the senders that divide the corpus's files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder: Option<u32>,
     /// The MTU of its datagrams.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mtu: Option<u16>,
@@ -598,6 +601,9 @@ pub enum Order {
     /// To a worker: the stream for `goal` is over, and the step to the epoch after it will not wait for the release.
     /// It has the id `next`, and keeps that once the release makes it the goal.
     RunOn { goal: GoalId, next: GoalId },
+    /// To a sender that is a [holder](SenderReport::holder): those that the master hears. Any that it has named on this link
+    /// before, and no longer does, have been silent for so long.
+    Holders { heard: Vec<u32>, silent_for: std::time::Duration },
 }
 
 /// The job's record and goal, as a worker is told them.

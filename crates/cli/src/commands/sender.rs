@@ -103,6 +103,9 @@ pub fn run(args: SenderSettings) -> Result<()> {
         })
         .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
     sender.call_on_goal(on_goal);
+    if let Some((number, sharing)) = sharing.and_then(|it| Some((it.own_number()?, it.clone()))) {
+        sender.hold_share(number, Box::new(move |heard, silence| sharing.follow_the_master(heard, silence)));
+    }
     if let Some(manifest) = args.corpus.pinned()?.filter(|_| !args.corpus.is_supervised()) {
         sender.call_on_welcome(reader.guard_against(MissedChanges::beside(manifest)));
     }

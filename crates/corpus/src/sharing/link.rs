@@ -3,7 +3,7 @@
 use std::{
     io::{self, BufReader, ErrorKind, Read, Write},
     net::{SocketAddr, TcpStream, ToSocketAddrs},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -21,6 +21,8 @@ const VERSION: u8 = 5;
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// How long a sender may keep a caller waiting for its next bytes.
 pub const SILENT_AFTER: Duration = Duration::from_secs(10);
+/// How often a caller that waits asks its [`Watcher`] whether to go on.
+pub const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A server closes a link that is idle for so long, since its caller may be gone.
 const IDLE_FOR: Duration = Duration::from_secs(600);
 
@@ -85,20 +87,71 @@ pub enum Supply {
     Absent,
 }
 
+/// Follows all links to one sender, so that what one has found out ends the others' waits.
+pub trait Watcher: Send + Sync {
+    fn note_sign(&self);
+
+    fn is_worth_waiting_for(&self, silent_for: Duration) -> bool;
+}
+
+/// A caller's stream, whose socket times out at every look. The looks are counted, so the caller's own pause is no silence.
+struct Watched(Box<dyn Duplex>, Weak<dyn Watcher>);
+
+impl Read for Watched {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let mut silent_for = Duration::ZERO;
+        loop {
+            let (outcome, watcher) = (self.0.read(into), self.1.upgrade());
+            silent_for += LOOK_EVERY;
+            match (&outcome, watcher) {
+                (Ok(1..), Some(watcher)) => watcher.note_sign(),
+                (Err(error), Some(watcher))
+                    if error.kind() == ErrorKind::WouldBlock && watcher.is_worth_waiting_for(silent_for) =>
+                {
+                    continue;
+                }
+                _ => {}
+            }
+            return outcome;
+        }
+    }
+}
+
+impl Write for Watched {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
 pub struct Link(BufReader<Box<dyn Duplex>>);
 
 impl Link {
-    pub fn dial(address: &str, guard: &dyn Guard, hello: &Hello) -> io::Result<Self> {
+    /// Each step of the greeting may take the `patience`.
+    pub fn dial(
+        address: &str,
+        guard: &dyn Guard,
+        hello: &Hello,
+        patience: Duration,
+        watcher: Weak<dyn Watcher>,
+    ) -> io::Result<Self> {
         let mut addresses = Vec::from_iter(address.to_socket_addrs()?);
         addresses.sort_by_key(SocketAddr::is_ipv6);
-        let connect = |it| guard.permit(it).and_then(|()| TcpStream::connect_timeout(&it, SILENT_AFTER));
+        let connect = |it| guard.permit(it).and_then(|()| TcpStream::connect_timeout(&it, patience));
         let first_to_answer = |earlier: io::Result<_>, next| earlier.or_else(|_| connect(next));
         let socket = addresses.into_iter().fold(Err(ErrorKind::NotFound.into()), first_to_answer)?;
         prepare(&socket)?;
-        let mut link = Self(BufReader::new(guard.dialled(socket, address)?));
+        socket.set_read_timeout(Some(patience))?;
+        let mut link = Self(BufReader::new(guard.dialled(socket.try_clone()?, address)?));
         link.send(hello)?;
         match link.receive()? {
-            true => Ok(link),
+            true => {
+                socket.set_read_timeout(Some(LOOK_EVERY))?;
+                Ok(Self(BufReader::new(Box::new(Watched(link.0.into_inner(), watcher)))))
+            }
             false => {
                 Err(io::Error::other("it has not got this corpus, cannot read it, or is of another version"))
             }

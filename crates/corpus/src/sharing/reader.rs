@@ -147,7 +147,10 @@ impl Others {
             let mut open = wanted.iter_mut().filter(|it| it.is_open()).peekable();
             if began.elapsed() >= REPORT_AFTER {
                 open.for_each(|it| {
-                    let line = format!("{} is still being staged; wait for that", it.sample.name());
+                    let line = match it.sample.is_staged() {
+                        true => format!("{} is still being staged; wait for that", it.sample.name()),
+                        false => format!("a sender is still downloading {}; wait for that", it.sample.name()),
+                    };
                     it.state = State::Done(Err(ReadError::new(Recovery::Retry, line)));
                 });
             } else if open.peek().is_some() && std::mem::replace(&mut has_tried_twice, true) {

@@ -5,6 +5,7 @@ use std::{fmt, sync::Arc, time::SystemTime};
 use super::{
     deal::Deal,
     link::Guard,
+    peers::Roll,
     server::{self, ShareServer},
 };
 
@@ -16,12 +17,18 @@ pub struct Sharing {
     /// This sender's own number among those, unless it only asks.
     pub(super) own: Option<(usize, Arc<server::Holder>)>,
     pub(super) guard: Arc<dyn Guard>,
+    pub(super) roll: Arc<Roll>,
 }
 
 impl Sharing {
     /// `own` is the number of the sender for which this process answers, and the server by which it does.
     pub fn new(senders: &[String], own: Option<(usize, &ShareServer)>, guard: Arc<dyn Guard>) -> Self {
-        Self { senders: senders.into(), own: own.map(|(number, server)| (number, server.holder())), guard }
+        let own = own.map(|(number, server)| (number, server.holder()));
+        Self { senders: senders.into(), own, guard, roll: Arc::default() }
+    }
+
+    pub fn own_number(&self) -> Option<u32> {
+        self.own.as_ref().map(|(number, _)| *number as u32)
     }
 
     pub fn is_a_sender(&self) -> bool {

@@ -113,6 +113,7 @@ pub struct Told {
     pub assignment: Option<RelayAssignment>,
     pub waiting_for: String,
     pub copy_ahead: bool,
+    pub holders: bool,
     /// To a sender: the needs for its goal that are still to go.
     pub unsent_needs: NeedsQueue<WorkerIx>,
     /// From a worker.

@@ -14,7 +14,7 @@
 //! | `run_on` | when the next stream begins before the release |
 //! | `exchange` | where workers find each other, and when those that pass samples on are stuck |
 //! | `repeat`, `outage` | when a stream is sent again |
-//! | `orders`, `status`, `accounts`, `waits`, `holdups` | what goes out |
+//! | `orders`, `holders`, `status`, `accounts`, `waits`, `holdups` | what goes out |
 
 mod accounts;
 mod barrier;
@@ -27,6 +27,7 @@ mod eviction;
 mod exchange;
 mod file_order;
 mod fill_speed;
+mod holders;
 mod holdups;
 mod legs;
 mod namesakes;
@@ -136,6 +137,7 @@ pub struct Director {
     relay_loads: RelayLoads,
     relay_rates: RelayRates,
     directory: Directory,
+    holders: holders::Holders,
     delivery: Option<Delivery>,
     goals_set: u64,
     has_released: bool,
@@ -175,6 +177,7 @@ impl Director {
             relay_loads: RelayLoads::default(),
             relay_rates: RelayRates::default(),
             directory: Directory::default(),
+            holders: Default::default(),
             delivery: None,
             goals_set: 0,
             has_released: false,
@@ -308,6 +311,7 @@ impl Director {
         self.run_on_if_due();
         self.divide_the_cap(now);
         self.welcome_newcomers(council, out);
+        self.announce_holders(now, out);
         self.update_senders_and_relays(out);
         self.have_senders_copy_ahead(out);
         self.drive_stream(now, out);

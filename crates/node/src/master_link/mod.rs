@@ -1,5 +1,6 @@
 //! A node's link to whichever master leads, and the fence against those that no longer do.
 
+mod scouting;
 mod search;
 
 use std::time::Duration;
@@ -14,12 +15,14 @@ use reshuffle_wire::{
 };
 
 pub use self::search::SETTLED_AFTER;
-use self::search::Search;
+use self::{scouting::Scouting, search::Search};
 use crate::{Action, Follower, Identity, LinkId, Outbox, Time, machine::ms};
 
 const REDIAL_AFTER: Duration = ms(50);
 /// If the election is not over after all, going back to the silent master would cost that long again.
 const AVOID_SILENT_FOR: Duration = ms(1500);
+/// The other masters are asked so long before a silent one is given up.
+const SCOUT_AHEAD: Duration = ms(1500);
 /// A master of another job may be there for hours.
 const RETRY_WRONG_JOB_AFTER: Duration = ms(500);
 const OTHER_JOB: &str =
@@ -44,6 +47,9 @@ pub struct MasterLink {
     /// The address last given up for its silence, and until when others are preferred.
     avoided: Option<(usize, Time)>,
     search: Search,
+    scouting: Scouting,
+    /// When a master last spoke, or else the first was called.
+    heard_at: Option<Time>,
     /// The highest that any master has given an order in.
     term: Term,
     /// From `--job`, a worker's record or the first master.
@@ -60,6 +66,7 @@ pub struct MasterLink {
 struct Session {
     link: LinkId,
     address: usize,
+    dialled_at: Time,
     is_of_a_worker: bool,
     is_welcomed: bool,
 }
@@ -80,6 +87,8 @@ impl MasterLink {
             reported_at: None,
             avoided: None,
             search: Search::default(),
+            scouting: Scouting::default(),
+            heard_at: None,
             term,
             job: None,
             wrong_job: None,
@@ -93,7 +102,9 @@ impl MasterLink {
 
     /// Whether the link leads to a master, so that its events are for [`Self::receive`] and [`Self::closed`].
     pub fn is(&self, link: LinkId) -> bool {
-        self.session.as_ref().is_some_and(|session| session.link == link) || self.search.is(link)
+        self.session.as_ref().is_some_and(|session| session.link == link)
+            || self.search.is(link)
+            || self.scouting.is(link)
     }
 
     pub fn is_welcomed(&self) -> bool {
@@ -137,7 +148,16 @@ impl MasterLink {
         let Some(session) = &self.session else { return self.deadline };
         let report_at =
             self.report_at(if self.heartbeat_is_due(now) { self.cadence.repeat_every() } else { HEARTBEAT });
-        let wake = self.deadline.min(report_at.max(now + ms(1)));
+        let mut wake = self.deadline.min(report_at.max(now + ms(1)));
+        // Of two masters, the other is called next in any case.
+        if self.addresses.len() > 2 {
+            let scout_at = *self.heard_at.get_or_insert(now) + self.cadence.give_up_after(0) - SCOUT_AHEAD;
+            let patience = self.cadence.give_up_after(self.unanswered_calls);
+            wake = wake.min(match now >= scout_at {
+                true => self.scouting.poll(now, patience, &self.addresses, session.address, out),
+                false => scout_at,
+            });
+        }
         let grace = self.redial_after();
         wake.min(self.search.poll(now, grace, &self.addresses, session.address, out))
     }
@@ -146,10 +166,13 @@ impl MasterLink {
         if let Some(silent) = &self.session {
             self.avoided = Some((silent.address, now + AVOID_SILENT_FOR));
             self.unanswered_calls = self.unanswered_calls.saturating_add(1);
+            self.scouting.note_end(silent.address, Duration::MAX);
         }
         self.hang_up(now, out);
-        let is_avoided = self.avoided.is_some_and(|(silent, until)| silent == self.next && now < until);
-        let address = (self.next + usize::from(is_avoided)) % self.addresses.len();
+        let is_avoided =
+            |address| self.avoided.is_some_and(|(silent, until)| silent == address && now < until);
+        let in_turn = (self.next..self.addresses.len()).chain(0..self.next);
+        let address = self.scouting.choose(in_turn.filter(|&it| !is_avoided(it))).unwrap_or(self.next);
         self.next = (address + 1) % self.addresses.len();
 
         if let RoleInfo::Worker(info) = &mut role {
@@ -166,12 +189,16 @@ impl MasterLink {
         let is_of_a_worker = matches!(role, RoleInfo::Worker(_));
         let hello = ToMaster::Hello { job, term_seen, name, incarnation, role: role.into() };
         out.send(link, &hello);
-        self.session = Some(Session { link, address, is_of_a_worker, is_welcomed: false });
+        self.session = Some(Session { link, address, dialled_at: now, is_of_a_worker, is_welcomed: false });
         (self.deadline, self.reported_at) = (now + self.cadence.give_up_after(self.unanswered_calls), None);
     }
 
     /// Returns the order if it is one for the node itself to act on.
     pub fn receive(&mut self, now: Time, link: LinkId, body: &[u8], out: &mut Outbox) -> Option<Order> {
+        if self.scouting.answered(link) {
+            out.close(link);
+            return None;
+        }
         let message = message::decode::<FromMaster>(body);
         if let Some(address) = self.search.end(link) {
             out.close(link);
@@ -180,6 +207,7 @@ impl MasterLink {
             }
             return None;
         }
+        self.scouting.stop(out);
         let FromMaster { term, order } = match message {
             Ok(message) => message,
             Err(DecodeError::OtherVersion(other)) => {
@@ -231,6 +259,7 @@ impl MasterLink {
 
     fn hear(&mut self, now: Time) {
         (self.deadline, self.unanswered_calls) = (now + self.cadence.give_up_after(0), 0);
+        self.heard_at = Some(now);
     }
 
     fn is_other_job(&self, job: JobId) -> bool {
@@ -281,6 +310,7 @@ impl MasterLink {
             tracing::info!(to = self.addresses[address], "moving to another master");
             self.send(&ToMaster::Leaving { term: other.term }, out);
             self.hang_up(now, out);
+            self.scouting.stop(out);
             (self.next, self.avoided, self.deadline) = (address, None, now);
         }
     }
@@ -308,7 +338,10 @@ impl MasterLink {
     }
 
     pub fn closed(&mut self, now: Time, link: LinkId) {
-        if self.search.end(link).is_none() {
+        if self.search.end(link).is_none() && !self.scouting.closed(now, link) {
+            if let Some(session) = &self.session {
+                self.scouting.note_end(session.address, now.saturating_sub(session.dialled_at));
+            }
             // Calls are spread once in each round of the addresses, or a takeover would wait that long for each master.
             let is_passing = self.session.take().is_some_and(|it| !it.is_welcomed && it.address > 0);
             self.deadline = now + if is_passing { REDIAL_AFTER } else { self.redial_after() };
