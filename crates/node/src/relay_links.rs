@@ -412,6 +412,19 @@ mod tests {
     }
 
     #[test]
+    fn one_ping_with_no_answer_has_the_other_silent_links_given_up_too() {
+        let (mut links, out) = (RelayLinks::<bool>::default(), &mut Outbox::default());
+        let relay = |number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number) };
+        links.list((0..8).map(relay).collect(), out);
+        links.poll(Time::ZERO, out, |_| ToRelay::Ping, |_| false);
+        (1..=8).for_each(|link| *links.heard(Time::ZERO, LinkId(link)).unwrap() = link == 1);
+        (1..=60).for_each(|tenths| {
+            links.poll(ms(100 * tenths), out, |_| ToRelay::Ping, |&is_awaited| is_awaited)
+        });
+        assert_eq!(links.confirmed().count(), 0);
+    }
+
+    #[test]
     fn a_link_has_stalled_also_if_the_relay_is_the_first_to_give_it_up() {
         assert_eq!([ms(10), ms(2500)].map(tries_small_packets), [false, true]);
     }
