@@ -134,14 +134,29 @@ impl Write for Watched {
 pub struct Link(BufReader<Box<dyn Duplex>>);
 
 impl Link {
-    /// Each step of the greeting may take the `patience`.
-    pub fn dial(
+    pub fn dial(address: &str, guard: &dyn Guard, hello: &Hello) -> io::Result<Self> {
+        Self::greet(address, guard, hello, SILENT_AFTER).map(|(link, _)| link)
+    }
+
+    /// Each step of the greeting may take the `patience`. From then on the `watcher` decides how long a read waits.
+    pub fn dial_watched(
         address: &str,
         guard: &dyn Guard,
         hello: &Hello,
         patience: Duration,
         watcher: Weak<dyn Watcher>,
     ) -> io::Result<Self> {
+        let (link, socket) = Self::greet(address, guard, hello, patience)?;
+        socket.set_read_timeout(Some(LOOK_EVERY))?;
+        Ok(Self(BufReader::new(Box::new(Watched(link.0.into_inner(), watcher)))))
+    }
+
+    fn greet(
+        address: &str,
+        guard: &dyn Guard,
+        hello: &Hello,
+        patience: Duration,
+    ) -> io::Result<(Self, TcpStream)> {
         let mut addresses = Vec::from_iter(address.to_socket_addrs()?);
         addresses.sort_by_key(SocketAddr::is_ipv6);
         let connect = |it| guard.permit(it).and_then(|()| TcpStream::connect_timeout(&it, patience));
@@ -152,10 +167,7 @@ impl Link {
         let mut link = Self(BufReader::new(guard.dialled(socket.try_clone()?, address)?));
         link.send(hello)?;
         match link.receive()? {
-            true => {
-                socket.set_read_timeout(Some(LOOK_EVERY))?;
-                Ok(Self(BufReader::new(Box::new(Watched(link.0.into_inner(), watcher)))))
-            }
+            true => Ok((link, socket)),
             false => {
                 Err(io::Error::other("it has not got this corpus, cannot read it, or is of another version"))
             }

@@ -166,7 +166,7 @@ impl Peer {
     }
 
     fn dial(self: &Arc<Self>, patience: Duration) -> io::Result<Link> {
-        Link::dial(&self.address, &*self.guard, &self.hello, patience, Arc::<Self>::downgrade(self))
+        Link::dial_watched(&self.address, &*self.guard, &self.hello, patience, Arc::<Self>::downgrade(self))
     }
 
     /// A dial cannot be broken off, so it gets a thread of its own.
