@@ -21,5 +21,18 @@ It is [the shrink of any release](three-steps-back.md#the-cold-epoch), and not o
 |---|---|
 | hand the slice over while samples move | Not built. Trainers would read stale places, and a file could still be over its budget when an epoch begins |
 | more slack | Not built. It costs earlier copies, which refill a lost worker, and helps only slices of few samples |
+| hand a short slice over before the next plan, as a slice of 20,000 samples is | Not built. The move would go on under the trainers, whose reads of those samples then wait for it |
+| write no coming sample beyond the next budget, and cut off what lies there | Not built. The store would need a second limit, and the copies that are cut off are those that refill a lost worker |
 
 So nothing was changed.
+
+## On a quiet machine
+
+Eight workers had slices of 200 MB, in samples of about 1 MB. These are the seconds of a cold jump, in three alternating runs of 0.4.0 and `7d75c460`.
+
+| sizes | 0.4.0 | now | the medians' ratio |
+|---|---|---|---|
+| equal | 0.822, 0.795, 0.809 | 0.693, 0.700, 0.741 | 0.87 |
+| uneven | 0.928, 1.013, 0.982 | **1.277, 1.365, 1.305** | **1.33** |
+
+So the step back is real, and about 0.3 s at this size. A file that never had to shrink would have to stay under all later budgets. With 200 samples a slice and a sigma of 0.5, that is about a sixth of a slice less than now (computed), all of it earlier copies.

@@ -70,6 +70,9 @@ My first version assumed a speed of 100 MB/s until the pass began, and so a slow
 
 ## What it costs
 
+It is not why a cold jump between peers with uneven sizes takes 1.33 times as long as in 0.4.0: 1.277, 1.365 and 1.305 s, against 0.928, 1.013 and 0.982. With equal sizes it takes 0.693, 0.700 and 0.741 s, against 0.822, 0.795 and 0.809.
+[A shrinking file delays the hand-over](a-cold-jump.md#on-a-quiet-machine).
+
 - Damage is found about a pass before the epoch, and not as the last one begins. If much must be fetched again, trainers wait for that.
 - Trainers wait, where they did not, if a pass is slower than the last four by over an eighth and 2.5 s, or if they have validated after every epoch and then do not. The wait is at most one pass.
 - A request that comes over 4.5 s after the pass still costs reads. No rule avoids that without a wait, since the promise leaves only those seconds.

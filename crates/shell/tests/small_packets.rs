@@ -2,8 +2,8 @@
 
 use std::{
     io,
-    net::{TcpListener, TcpStream},
-    sync::Mutex,
+    net::{SocketAddr, TcpListener, TcpStream},
+    sync::{Arc, Mutex},
     thread,
     time::Duration,
 };
@@ -11,78 +11,116 @@ use std::{
 use bytes::Bytes;
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Suspect, Time};
 use reshuffle_shell::{Network, security::Security};
-use reshuffle_wire::{access::Role, multicast::CONNECTION_MTU};
+use reshuffle_wire::{access::Role, message, multicast::CONNECTION_MTU, peer::Listening};
 use socket2::SockRef;
 
 const PATIENCE: Duration = Duration::from_secs(120);
-const DIAL_EVERY: Duration = Duration::from_millis(50);
+const TICK: Duration = Duration::from_millis(100);
+/// A node suspects its own port only once its link to the master has held for some seconds.
+const MASTER_HAS_HELD: Duration = Duration::from_secs(6);
 
-/// Takes the `first` action, and then keeps dialling the address, until it `is_done`.
-struct Dialler<'a> {
-    first: Option<Action>,
-    address: Option<String>,
-    link: Option<LinkId>,
-    is_done: &'a (dyn Fn() -> bool + Sync),
-    gives_up_at: Option<Time>,
+/// A node whose machine is this function of the time since its first poll, and of the links that have closed.
+struct Script<F> {
+    poll: F,
+    began_at: Option<Time>,
+    closed: Vec<LinkId>,
+    listening: Option<Listening>,
 }
 
-impl Machine for Dialler<'_> {
-    fn receive(&mut self, _: Time, _: LinkId, _: Bytes, _: &mut Outbox) {
-        panic!("no machine hears of a probe");
+impl<F: FnMut(Duration, &[LinkId], &mut Outbox)> Machine for Script<F> {
+    fn receive(&mut self, _: Time, _: LinkId, body: Bytes, _: &mut Outbox) {
+        self.listening = Some(message::decode(&body).expect("no machine hears of a probe"));
     }
 
     fn closed(&mut self, _: Time, link: LinkId, _: &mut Outbox) {
-        self.link.take_if(|own| *own == link);
+        self.closed.push(link);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox) -> Time {
-        out.actions.extend(self.first.take());
-        if let (Some(address), None) = (&self.address, self.link) {
-            self.link = Some(out.dial(Role::Worker, address));
-        }
-        if (self.is_done)() || now >= *self.gives_up_at.get_or_insert(now + PATIENCE) {
-            out.fail("done");
-        }
-        now + DIAL_EVERY
+        (self.poll)(now - *self.began_at.get_or_insert(now), &self.closed, out);
+        now + TICK
     }
 }
 
-/// A thread between the two nodes sees the size of each connection's segments. It passes on only the probe.
-#[test]
-fn links_to_a_suspect_have_small_packets_until_it_has_answered_a_probe() {
-    let (mut owner, middle) =
+/// Returns where the node has listened for workers.
+fn run(network: &mut Network, poll: impl FnMut(Duration, &[LinkId], &mut Outbox)) -> Option<String> {
+    let mut script = Script { poll, began_at: None, closed: Vec::new(), listening: None };
+    network.run(&mut script).unwrap();
+    script.listening?.0.ok()
+}
+
+fn is_small(link: &TcpStream) -> bool {
+    SockRef::from(link).tcp_mss().unwrap() <= CONNECTION_MTU.into()
+}
+
+/// Starts a node behind a proxy, which passes on only the first link with large packets, and keeps the others open.
+/// Returns the proxy's address, and whether each of those others has had small packets.
+fn start_the_suspect() -> (SocketAddr, Arc<Mutex<Vec<bool>>>) {
+    let (mut node, proxy) =
         (Network::new(Security::Loopback).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    let (behind, address) = (owner.listen("127.0.0.1:0").unwrap(), middle.local_addr().unwrap().to_string());
-    let are_small = Mutex::new(Vec::new());
-    let is_done = || are_small.lock().unwrap().last() == Some(&false);
-    let run = |network: &mut Network, first, address| {
-        network
-            .run(&mut Dialler { first, address, link: None, is_done: &is_done, gives_up_at: None })
-            .unwrap()
-    };
-    thread::scope(|scope| {
-        scope.spawn(|| run(&mut owner, None, None));
-        scope.spawn(|| {
-            let mut is_probed = false;
-            while !is_done() {
-                let (link, _) = middle.accept().unwrap();
-                let is_small = SockRef::from(&link).tcp_mss().unwrap() <= CONNECTION_MTU.into();
-                if is_small || std::mem::replace(&mut is_probed, true) {
-                    are_small.lock().unwrap().push(is_small);
-                    continue;
-                }
-                let onward = TcpStream::connect(behind).unwrap();
-                for (from, to) in [(&link, &onward), (&onward, &link)] {
-                    let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-                    thread::spawn(move || io::copy(&mut from, &mut to));
-                }
+    let (behind, address) = (node.listen("127.0.0.1:0").unwrap(), proxy.local_addr().unwrap());
+    let sizes = Arc::<Mutex<Vec<bool>>>::default();
+    let seen = sizes.clone();
+    thread::spawn(move || {
+        let (mut is_probed, mut kept) = (false, Vec::new());
+        for link in proxy.incoming().flatten() {
+            if is_small(&link) || std::mem::replace(&mut is_probed, true) {
+                seen.lock().unwrap().push(is_small(&link));
+                kept.push(link);
+                continue;
             }
-        });
-        let suspicion = Action::UseSmallPacketsWith(Suspect { address: address.clone(), peer: Role::Worker });
-        run(&mut Network::new(Security::Loopback).unwrap(), Some(suspicion), Some(address));
-        // Ends the thread in the middle, if packets have stayed small.
-        let outcome = are_small.lock().unwrap().clone();
-        let _links = [(); 2].map(|()| TcpStream::connect(middle.local_addr().unwrap()));
-        assert_eq!((outcome.first(), outcome.last()), (Some(&true), Some(&false)));
+            let onward = TcpStream::connect(behind).unwrap();
+            for (from, to) in [(&link, &onward), (&onward, &link)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                thread::spawn(move || io::copy(&mut from, &mut to));
+            }
+        }
     });
+    thread::spawn(move || run(&mut node, |_, _, _| {}));
+    (address, sizes)
+}
+
+#[test]
+fn links_to_a_peer_have_small_packets_until_it_has_answered_a_probe() {
+    let ((address, are_small), mut dials) = (start_the_suspect(), 0);
+    run(&mut Network::new(Security::Loopback).unwrap(), |time, _, out| {
+        let (address, peer) = (address.to_string(), Role::Worker);
+        if dials == 0 {
+            out.actions.push(Action::UseSmallPacketsWith(Suspect { address: address.clone(), peer }));
+        }
+        if time >= 5 * TICK * dials {
+            out.dial(peer, &address);
+            dials += 1;
+        }
+        if are_small.lock().unwrap().contains(&false) || time > PATIENCE {
+            out.fail("done");
+        }
+    });
+    let are_small = are_small.lock().unwrap();
+    assert!(are_small[0] && are_small.contains(&false), "{are_small:?}");
+}
+
+#[test]
+fn once_a_sender_has_answered_a_probe_its_link_and_the_nodes_callers_have_large_packets_again() {
+    let ((address, are_small), master) = (start_the_suspect(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (mut network, mut follows, mut link) = (Network::new(Security::Loopback).unwrap(), false, None);
+    let listens_at = run(&mut network, |time, closed, out| {
+        let (address, peer) = (address.to_string(), Role::Sender);
+        if !std::mem::replace(&mut follows, true) {
+            let link = out.dial_master(&master.local_addr().unwrap().to_string());
+            out.actions.push(Action::Follow(link));
+            out.listen();
+        }
+        if time >= MASTER_HAS_HELD && link.is_none() {
+            out.actions.push(Action::TrySmallPackets(Suspect { address: address.clone(), peer }));
+        }
+        if time >= MASTER_HAS_HELD && link.is_none_or(|link| closed.contains(&link)) {
+            link = Some(out.dial(peer, &address));
+        }
+        if are_small.lock().unwrap().len() == 2 || time > PATIENCE {
+            out.fail("done");
+        }
+    });
+    assert_eq!(*are_small.lock().unwrap(), [true, false]);
+    assert!(!is_small(&TcpStream::connect(listens_at.unwrap()).unwrap()));
 }
