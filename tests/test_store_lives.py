@@ -158,9 +158,7 @@ def test_a_life_reads_the_store_once(job, life, ending, transport, has_a_manifes
     passes, requests = cost_of(job, life, ending, transport, has_a_manifest)
     if life is early_start and has_a_manifest:
         # What trainers read during the pass comes on top, one sample at a time.
-        assert passes <= 1.3
-        with bug_shows():
-            assert passes <= 1.2
+        assert passes <= 1.2
     else:
         assert passes <= 1.05
         assert requests <= 0.3

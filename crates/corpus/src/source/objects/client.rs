@@ -27,8 +27,10 @@ use tokio::{
 use super::{
     login::{AmazonLogin, GoogleLogin, Login},
     lone_requests::{LoneRequests, Purpose},
+    passing_errors::PassingErrors,
     raw_pages::RawPages,
     redact::without_values,
+    requests::max_reads,
     throttle::Throttled,
     tolerant::Tolerant,
 };
@@ -81,10 +83,10 @@ impl Client {
 }
 
 /// The error never holds a setting's value, which might be a secret.
-pub fn connect(url: &ObjectUrl, idle_connections: usize, purpose: Purpose) -> Result<Client, String> {
+pub fn connect(url: &ObjectUrl, purpose: Purpose) -> Result<Client, String> {
     // Silence is limited instead of total time, which would fail large reads on slow links.
     let options = ClientOptions::new().with_timeout_disabled().with_read_timeout(Duration::from_secs(20));
-    let options = options.with_pool_max_idle_per_host(idle_connections);
+    let options = options.with_pool_max_idle_per_host(max_reads());
     let backoff = BackoffConfig {
         init_backoff: Duration::from_millis(50),
         max_backoff: Duration::from_secs(2),
@@ -93,7 +95,10 @@ pub fn connect(url: &ObjectUrl, idle_connections: usize, purpose: Purpose) -> Re
     let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: RETRIES_WITHIN };
     let raw_pages = RawPages::default();
     let watched = raw_pages.clone();
-    let connector = || LoneRequests(Tolerant(watched.clone(), url.store), url.store, purpose);
+    let connector = || {
+        let answers = PassingErrors(Tolerant(watched.clone(), url.store), url.store);
+        LoneRequests(answers, url.store, purpose)
+    };
     let client = match url.store {
         Store::S3 => {
             let is_endpoint =

@@ -44,6 +44,11 @@ pub fn settings_remedy(store: Store) -> &'static str {
     }
 }
 
+/// The name of the error in a bucket's answer.
+pub fn code_in(text: &str) -> Option<&str> {
+    text.split_once("<Code>")?.1.split('<').next()
+}
+
 /// What went wrong at the bottom of an error's chain.
 #[derive(Default)]
 pub struct Failure {
@@ -67,7 +72,7 @@ impl From<object_store::Error> for Failure {
         let root = chain[chain.len() - 1].to_string();
         // The type that holds the status is private, so it is read from the message.
         let status_line = root.split_once("status code: ").and_then(|(_, rest)| rest.split(':').next());
-        let code = root.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
+        let code = code_in(&root);
         let cause = match (status_line, code) {
             (Some(status), Some(code)) => format!("{status} ({code})"),
             (Some(status), None) => status.into(),
@@ -100,6 +105,11 @@ impl From<object_store::Error> for Failure {
 impl Failure {
     pub fn outage(cause: &str) -> Self {
         Self { cause: cause.into(), is_network: true, ..Self::default() }
+    }
+
+    /// Whether new credentials may help. Amazon answers 400 to keys that have lapsed.
+    pub fn may_be_of_lapsed_keys(&self) -> bool {
+        matches!(self.status, Some(400 | 401 | 403))
     }
 
     pub fn is_throttling(&self) -> bool {

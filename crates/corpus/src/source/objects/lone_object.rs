@@ -22,7 +22,7 @@ use super::{
     client::{self, Client, block_on},
     failure::Failure,
     lone_requests::{Purpose, TAKES_NO_CONDITION},
-    source::stamp,
+    versions::stamp,
 };
 use crate::{
     CorpusError, ObjectUrl,
@@ -31,8 +31,10 @@ use crate::{
 };
 
 const PART_BYTES: usize = 16 << 20;
+/// S3 and Google take no more for one object.
+const MOST_PARTS: u64 = 10_000;
 const PARTS_AT_ONCE: usize = 2;
-/// A request must be sent before its reply counts as late.
+/// A larger object goes in parts, where the store takes those.
 const MAX_REQUEST_BYTES: u64 = 32 << 20;
 const CONFLICT_RETRIES: u32 = 5;
 const CONFLICT_PAUSE: Duration = Duration::from_millis(200);
@@ -66,11 +68,15 @@ impl Content<'_> {
     }
 }
 
+fn part_bytes_for(object_bytes: u64) -> usize {
+    PART_BYTES.max(object_bytes.div_ceil(MOST_PARTS) as usize)
+}
+
 fn bucket_of(url: &ObjectUrl, patience: Patience, purpose: Purpose) -> Result<Objects, CorpusError> {
     let bucket = url.of_bucket();
-    Objects::through(&bucket, patience, |idle| match CLIENTS.lock().unwrap().entry((url.base(), purpose)) {
+    Objects::through(&bucket, patience, || match CLIENTS.lock().unwrap().entry((url.base(), purpose)) {
         Entry::Occupied(known) => Ok(known.get().clone()),
-        Entry::Vacant(new) => Ok(new.insert(client::connect(&bucket, idle, purpose)?).clone()),
+        Entry::Vacant(new) => Ok(new.insert(client::connect(&bucket, purpose)?).clone()),
     })
 }
 
@@ -114,7 +120,7 @@ impl<'a> LoneObject<'a> {
             };
             for object in &page.result.objects {
                 let ending = object.location.as_ref().strip_prefix(start.as_ref());
-                endings.extend(ending.map(|it| (it.into(), stamp(object))));
+                endings.extend(ending.map(|it| (it.into(), stamp(object, self.url.store))));
             }
             options.page_token = page.page_token.filter(|token| !token.is_empty());
             if options.page_token.is_none() {
@@ -245,10 +251,11 @@ impl<'a> LoneObject<'a> {
             let payload = content.part(0, size).map_err(unreadable)?.into();
             return store.put_opts(key, payload, options).await.map(drop);
         }
-        let mut parts = WriteMultipart::new_with_chunk_size(store.put_multipart(key).await?, PART_BYTES);
-        for offset in (0..size).step_by(PART_BYTES) {
+        let part_bytes = part_bytes_for(size);
+        let mut parts = WriteMultipart::new_with_chunk_size(store.put_multipart(key).await?, part_bytes);
+        for offset in (0..size).step_by(part_bytes) {
             parts.wait_for_capacity(PARTS_AT_ONCE).await?;
-            parts.put(content.part(offset, PART_BYTES as u64).map_err(unreadable)?.into());
+            parts.put(content.part(offset, part_bytes as u64).map_err(unreadable)?.into());
         }
         // Only S3 takes a condition on an upload in parts.
         parts.wait_for_capacity(0).await?;
@@ -269,5 +276,17 @@ impl<'a> LoneObject<'a> {
 
     fn unwritten(&self, failure: Failure) -> CorpusError {
         failure.about_a_write(self.url.to_string(), self.url.store)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_manifest_of_the_largest_corpus_takes_no_more_parts_than_s3_allows() {
+        for bytes in [MAX_REQUEST_BYTES + 1, (156 << 30) + (256 << 20) + 1, 200 << 32] {
+            assert!(bytes.div_ceil(part_bytes_for(bytes) as u64) <= 10_000, "{bytes}");
+        }
     }
 }

@@ -2,12 +2,15 @@
 
 mod awaited;
 mod client;
+mod connections;
 mod failure;
 mod login;
 mod lone_object;
 mod lone_requests;
 mod markers;
+mod passing_errors;
 mod probe;
+mod range;
 mod raw_pages;
 mod redact;
 mod requests;
@@ -16,6 +19,7 @@ mod source;
 mod throttle;
 mod tolerant;
 mod traffic;
+mod versions;
 
 pub use awaited::{StoreRequest, awaited_request};
 pub use lone_object::{Content, LoneObject};

@@ -50,18 +50,21 @@ impl Objects {
             None => self.find_a_file().await?,
         };
         let options = GetOptions { range: Some((0..1).into()), ..Default::default() };
-        self.client.objects.get_opts(&object, options).await.ok().map(drop)
+        self.retrier.ask(|| self.client.objects.get_opts(&object, options.clone())).await.ok().map(drop)
     }
 
     async fn find_a_file(&self) -> Option<Path> {
         let first_in = |objects: Vec<ObjectMeta>| Some(objects.into_iter().find(|it| it.size > 0)?.location);
         if let Some(pages) = &self.client.pages {
             let options = PaginatedListOptions { max_keys: Some(MOST_LOOKED_AT), ..Default::default() };
-            return first_in(pages.list_paginated(self.prefix(), options).await.ok()?.result.objects);
+            let page = self.retrier.ask(|| pages.list_paginated(self.prefix(), options.clone())).await;
+            return first_in(page.ok()?.result.objects);
         }
         let mut folders = vec![Path::parse(&self.root).ok()?];
         for _ in 0..MOST_LOOKED_AT {
-            let listed = self.client.objects.list_with_delimiter(Some(&folders.pop()?)).await.ok()?;
+            let folder = folders.pop()?;
+            let listed =
+                self.retrier.ask(|| self.client.objects.list_with_delimiter(Some(&folder))).await.ok()?;
             if let Some(file) = first_in(listed.objects) {
                 return Some(file);
             }

@@ -11,14 +11,13 @@ use std::{
 use async_trait::async_trait;
 use object_store::{
     ClientOptions, ObjectMeta,
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-        ReqwestConnector,
-    },
+    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 use quick_xml::{Reader, events::Event};
 use reqwest::StatusCode;
 use serde::Deserialize;
+
+use super::connections::SharedPools;
 
 /// Keeps the last page, so pages must be asked for one at a time.
 #[derive(Clone, Debug, Default)]
@@ -71,7 +70,7 @@ impl RawPage {
 
 impl HttpConnector for RawPages {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let client = SharedPools.connect(options)?;
         Ok(HttpClient::new(Watched { client, raw_pages: self.clone() }))
     }
 }

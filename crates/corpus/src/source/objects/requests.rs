@@ -2,7 +2,10 @@
 
 use std::{
     pin::pin,
-    sync::Mutex,
+    sync::{
+        LazyLock, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -13,47 +16,67 @@ use tokio::{
     time::sleep,
 };
 
+use super::traffic;
+
 const MAX_READS: u64 = 512;
 const LARGE_READ_BYTES: u64 = 4 << 20;
 const READS_PER_HEDGE: usize = 8;
-/// At most one request in so many is made again. A stall makes all that are in flight late at once, and stores charge for each.
+/// At most one request in so many is made again, and one byte. A stall makes all that are in flight late at once, and
+/// stores charge for each.
 const REQUESTS_A_REPEAT: u64 = 32;
 /// How many latencies make one estimate of what is late.
 const LATENCIES: usize = 64;
 /// Below this a delay is as likely to be our own, and costs little.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// How long a reply's body is watched before it is judged. One bad spell may be this process's own, so it takes two.
+const WATCH_FOR: Duration = Duration::from_secs(1);
+/// A body trickles if it gets less than one part in so many of an even share.
+const TIMES_SLOWER: f64 = 16.0;
+/// So many bodies that trickle are asked for again before any credit has been earned, since no byte then comes twice.
+const FREE_RESUMPTIONS: u64 = 2;
 
-pub struct RequestLimiter {
-    pub max_reads: usize,
+/// They are the process's, whatever stores and sources it reads.
+static SLOTS: LazyLock<Slots> = LazyLock::new(|| {
+    // Each request takes a socket, and the rest of the process needs some too.
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let max_reads = (descriptors / 4).clamp(1, MAX_READS) as usize;
+    Slots { max_reads, reads: Semaphore::new(max_reads), hedges: Semaphore::new(max_reads / READS_PER_HEDGE) }
+});
+
+struct Slots {
+    max_reads: usize,
     reads: Semaphore,
     /// Apart from `reads`, so that a second try never queues behind first ones.
     hedges: Semaphore,
+}
+
+pub fn max_reads() -> usize {
+    SLOTS.max_reads
+}
+
+/// Waits until another read may start. Hold the permit until the reply has been read to its end.
+pub async fn permit() -> SemaphorePermit<'static> {
+    SLOTS.reads.acquire().await.expect("it is never closed")
+}
+
+/// What is usual for one store, and how many of its requests may be made again.
+#[derive(Default)]
+pub struct Repeats {
     /// For small reads and for large ones. Some stores take longer to begin a large answer, which also costs more to repeat.
     latencies: [Mutex<Latencies>; 2],
+    requests: AtomicU64,
+    resumptions: AtomicU64,
 }
 
 #[derive(Default)]
 struct Latencies {
     latest: Vec<Duration>,
     hedge_delay: Option<Duration>,
-    /// The requests so far, less [`REQUESTS_A_REPEAT`] for each repeat.
-    credit: u64,
+    /// The requests so far and their bytes, less [`REQUESTS_A_REPEAT`] times those of the repeats.
+    credit: (u64, u64),
 }
 
-impl RequestLimiter {
-    pub fn new() -> Self {
-        // Each request takes a socket, and the rest of the process needs some too.
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let max_reads = (descriptors / 4).clamp(1, MAX_READS) as usize;
-        let (reads, hedges) = (Semaphore::new(max_reads), Semaphore::new(max_reads / READS_PER_HEDGE));
-        Self { max_reads, reads, hedges, latencies: Default::default() }
-    }
-
-    /// Waits until another read may start. Hold the permit until the reply has been read to its end.
-    pub async fn permit(&self) -> SemaphorePermit<'_> {
-        self.reads.acquire().await.expect("it is never closed")
-    }
-
+impl Repeats {
     /// Asks again if the answer is late, and takes whichever comes first. Among the thousands of requests of an
     /// epoch some are unlucky twice, so there is a third try.
     pub async fn hedged<T, E, F: Future<Output = Result<T, E>>>(
@@ -63,10 +86,11 @@ impl RequestLimiter {
     ) -> Result<T, E> {
         let latencies = &self.latencies[usize::from(bytes >= LARGE_READ_BYTES)];
         let (began, ask) = (Instant::now(), &ask);
-        latencies.lock().unwrap().credit += 1;
+        latencies.lock().unwrap().earn(bytes);
+        self.requests.fetch_add(1, Relaxed);
         let again = |times_late| async move {
-            Self::until_late(latencies, began, times_late).await;
-            let _permit = self.hedges.acquire().await;
+            Self::until_late(latencies, began, times_late, bytes).await;
+            let _permit = SLOTS.hedges.acquire().await;
             // Most requests never get here, and need no room for another.
             Box::pin(ask()).await
         };
@@ -77,22 +101,53 @@ impl RequestLimiter {
         Ok(answer)
     }
 
-    async fn until_late(latencies: &Mutex<Latencies>, began: Instant, times: u32) {
+    async fn until_late(latencies: &Mutex<Latencies>, began: Instant, times: u32, bytes: u64) {
         loop {
             // Nothing is late until we know what is usual.
             let hedge_delay = latencies.lock().unwrap().hedge_delay;
             match hedge_delay.map(|hedge_delay| (hedge_delay * times).saturating_sub(began.elapsed())) {
-                Some(Duration::ZERO) if latencies.lock().unwrap().pay_for_a_repeat() => return,
+                Some(Duration::ZERO) if latencies.lock().unwrap().pay_for_a_repeat(bytes) => return,
                 Some(Duration::ZERO) => sleep(MIN_HEDGE_DELAY).await,
                 left => sleep(left.unwrap_or(MIN_HEDGE_DELAY)).await,
             }
         }
     }
+
+    /// Returns once the rest of a body, of which `missing_bytes` have yet to come, had better be asked for again.
+    pub async fn until_it_trickles(&self, missing_bytes: impl Fn() -> u64) {
+        let (mut missing, mut was_slow) = (missing_bytes(), false);
+        loop {
+            let share = traffic::even_share_of_the_pace();
+            sleep(WATCH_FOR).await;
+            let came = std::mem::replace(&mut missing, missing_bytes()) - missing;
+            let is_slow = trickles(came, missing, share.min(traffic::even_share_of_the_pace()));
+            if std::mem::replace(&mut was_slow, is_slow) && is_slow && self.pay_for_a_resumption() {
+                return;
+            }
+        }
+    }
+
+    fn pay_for_a_resumption(&self) -> bool {
+        let most = FREE_RESUMPTIONS + self.requests.load(Relaxed) / REQUESTS_A_REPEAT;
+        self.resumptions.fetch_update(Relaxed, Relaxed, |made| (made < most).then_some(made + 1)).is_ok()
+    }
+}
+
+/// `came` is what one watch has brought of a body. One that is about to end is left to do so.
+fn trickles(came: u64, missing: u64, usual_bytes_per_s: f64) -> bool {
+    came < missing && came as f64 * TIMES_SLOWER < usual_bytes_per_s * WATCH_FOR.as_secs_f64()
 }
 
 impl Latencies {
-    fn pay_for_a_repeat(&mut self) -> bool {
-        self.credit.checked_sub(REQUESTS_A_REPEAT).map(|left| self.credit = left).is_some()
+    fn earn(&mut self, bytes: u64) {
+        self.credit = (self.credit.0 + 1, self.credit.1 + bytes);
+    }
+
+    /// Thousands of single samples must not pay for the repeat of a whole shard.
+    fn pay_for_a_repeat(&mut self, bytes: u64) -> bool {
+        let requests = self.credit.0.checked_sub(REQUESTS_A_REPEAT);
+        let left = requests.zip(self.credit.1.checked_sub(REQUESTS_A_REPEAT * bytes));
+        left.map(|left| self.credit = left).is_some()
     }
 
     /// Sets the hedge delay to twice the 90th percentile, so that a store that is slow for everybody is not asked more.
@@ -108,8 +163,6 @@ impl Latencies {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
     use futures_util::future::join_all;
 
     use super::*;
@@ -117,7 +170,7 @@ mod tests {
 
     #[test]
     fn a_stall_repeats_only_a_few_of_the_requests_in_flight() {
-        let (limiter, asked) = (RequestLimiter::new(), &AtomicU64::new(0));
+        let (limiter, asked) = (Repeats::default(), &AtomicU64::new(0));
         let read_all = |answer_after| {
             let ask = move || async move {
                 asked.fetch_add(1, Relaxed);
@@ -130,5 +183,19 @@ mod tests {
         limiter.latencies[0].lock().unwrap().hedge_delay = Some(MIN_HEDGE_DELAY);
         read_all(10 * MIN_HEDGE_DELAY);
         assert!(asked.load(Relaxed) <= 128 + 4, "{asked:?}");
+    }
+
+    #[test]
+    fn single_samples_do_not_pay_for_the_repeat_of_a_shard() {
+        let mut latencies = Latencies::default();
+        (0..500).for_each(|_| latencies.earn(8000));
+        latencies.earn(3_000_000);
+        assert_eq!([3_000_000, 8000].map(|bytes| latencies.pay_for_a_repeat(bytes)), [false, true]);
+    }
+
+    #[test]
+    fn a_body_trickles_only_if_it_is_far_behind_the_others_and_far_from_its_end() {
+        assert!(trickles(4000, 400_000, 1e6));
+        assert!(!trickles(4000, 400_000, 8000.0) && !trickles(4000, 3000, 1e6) && !trickles(0, 1, 0.0));
     }
 }

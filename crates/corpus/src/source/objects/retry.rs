@@ -105,8 +105,7 @@ impl Retrier {
             if failure.is_cut_short && attempt < CUT_SHORT_ATTEMPTS {
                 tokio::time::sleep(CUT_SHORT_PAUSE * attempt).await;
                 attempt += 1;
-            } else if let Some(login) = login.take_if(|_| matches!(failure.status, Some(400 | 401 | 403))) {
-                // Amazon answers 400 to keys that have lapsed.
+            } else if let Some(login) = login.take_if(|_| failure.may_be_of_lapsed_keys()) {
                 login.forget_if_older(began).await;
             } else if failure.is_throttling() && self.served.load(Relaxed) > served {
                 // The store is busy, and not down.

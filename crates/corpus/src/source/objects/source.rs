@@ -2,18 +2,13 @@
 
 use std::{
     collections::BTreeMap,
-    pin::pin,
-    sync::{
-        Arc, Mutex, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-        mpsc,
-    },
-    time::{Duration, Instant, SystemTime},
+    sync::{Arc, Mutex, OnceLock, atomic::AtomicU64, mpsc},
+    time::{Duration, SystemTime},
 };
 
-use futures_util::{StreamExt, TryStreamExt, future::select, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    Attribute, GetOptions, GetResult, ObjectMeta, ObjectStoreExt,
+    GetOptions, GetResult, ObjectStoreExt,
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
@@ -21,13 +16,14 @@ use tokio::sync::watch;
 
 use super::{
     awaited::Wanted,
-    client::{self, Client, RETRIES_WITHIN, block_on},
+    client::{self, Client, block_on},
     failure::{Failure, settings_remedy},
     lone_requests::Purpose,
     markers::{self, Listed, ParentFinder},
-    requests::RequestLimiter,
-    retry::{CUT_SHORT_ATTEMPTS, CUT_SHORT_PAUSE, Retrier},
+    requests::{Repeats, max_reads},
+    retry::Retrier,
     traffic,
+    versions::stamp,
 };
 use crate::{
     Change, CorpusError, Location, ObjectUrl,
@@ -38,7 +34,7 @@ use crate::{
     object_url::Store,
     source::{
         PendingRead,
-        interface::{Companion, File, FileTime, Part, Patience, Reads, RemoteSource, Source, Stamp},
+        interface::{Companion, File, FileTime, Part, Patience, Reads, RemoteSource, Source},
     },
 };
 
@@ -52,8 +48,6 @@ const LISTING_HEADS: usize = 32;
 const PAUSES_FOR_A_FAILING_FILE_MS: [u64; 8] = [50, 50, 100, 200, 300, 500, 800, 1000];
 /// Once one file has failed for good, the others get only so many of those pauses.
 const PAUSES_AFTER_A_FAILED_FILE: usize = 3;
-/// Starts a version that is a time, where a web server gives no ETag that a request may depend on.
-const BY_TIME: &str = "modified ";
 const JUST_LISTED: &str = "it was just listed, and is now not found";
 
 type Found<'a> = &'a (dyn Fn(File) + Sync);
@@ -61,9 +55,9 @@ type Found<'a> = &'a (dyn Fn(File) + Sync);
 #[derive(Clone)]
 pub struct Objects {
     location: Location,
-    store: Store,
+    pub(super) store: Store,
     pub(super) client: Client,
-    requests: Arc<RequestLimiter>,
+    pub(super) repeats: Arc<Repeats>,
     pub(super) retrier: Arc<Retrier>,
     /// `s3://bucket/`
     url: String,
@@ -78,24 +72,22 @@ pub struct Objects {
     /// The first file that a check was denied.
     denial: Arc<OnceLock<Doubt>>,
     /// A companion's one file need not exist, and a site may have a page for every path.
-    is_companion: bool,
-    abandoned: watch::Receiver<()>,
+    pub(super) is_companion: bool,
+    pub(super) abandoned: watch::Receiver<()>,
 }
 
 impl Objects {
     pub fn new(url: &ObjectUrl, patience: Patience) -> Result<Self, CorpusError> {
-        Self::through(url, patience, |idle| client::connect(url, idle, Purpose::ReadingACorpus))
+        Self::through(url, patience, || client::connect(url, Purpose::ReadingACorpus))
     }
 
-    /// `connect` is told how many idle connections are of use.
     pub(super) fn through(
         url: &ObjectUrl,
         patience: Patience,
-        connect: impl FnOnce(usize) -> Result<Client, String>,
+        connect: impl FnOnce() -> Result<Client, String>,
     ) -> Result<Self, CorpusError> {
-        let (location, store, requests) =
-            (Location::Objects(url.clone()), url.store, Arc::new(RequestLimiter::new()));
-        let client = connect(requests.max_reads).map_err(|cause| {
+        let (location, store) = (Location::Objects(url.clone()), url.store);
+        let client = connect().map_err(|cause| {
             CorpusError::unusable(
                 url.to_string(),
                 format!("cannot be opened: {cause}"),
@@ -108,7 +100,7 @@ impl Objects {
             location,
             store,
             client,
-            requests,
+            repeats: Arc::default(),
             retrier,
             url: url.base(),
             root,
@@ -148,7 +140,7 @@ impl Objects {
         }
         if listed.size > 0 && listed.e_tag.is_some() && !has_children && !self.store.is_web() {
             self.known_object.get_or_init(|| listed.location.clone());
-            return Ok(Some(File { path: path.into(), stamp: stamp(&listed) }));
+            return Ok(Some(File { path: path.into(), stamp: stamp(&listed, self.store) }));
         }
         // Some stores list no ETags, and WebDAV may list others than it serves. And what is listed as `cat` may be
         // a folder's marker, which a request for that name shows.
@@ -166,7 +158,7 @@ impl Objects {
             Ok(reply) if markers::are_of_a_folder(&reply.attributes) => Ok(None),
             Ok(reply) => {
                 self.known_object.get_or_init(|| object.clone());
-                Ok(Some(File { path: path.into(), stamp: stamp(&reply.meta) }))
+                Ok(Some(File { path: path.into(), stamp: stamp(&reply.meta, self.store) }))
             }
             Err(Failure { status: Some(404), .. }) => Ok(None),
             Err(failure) => Err(failure.about(self.name(path), self.store)),
@@ -175,25 +167,8 @@ impl Objects {
 
     async fn ask_for_headers(&self, object: &Path) -> Result<GetResult, Failure> {
         let options = GetOptions { head: true, ..Default::default() };
-        loop {
-            let wanted = || Some(Wanted::object(object, &options));
-            let reply = self
-                .retrier
-                .ask_for(wanted, || self.client.objects.get_opts(object, options.clone()))
-                .await?;
-            let is_a_page =
-                reply.attributes.get(&Attribute::ContentType).is_some_and(|it| it.starts_with("text/html"));
-            // Every object in a bucket has an ETag.
-            if !is_a_page || reply.meta.e_tag.is_some() || self.store.is_web() {
-                return Ok(reply);
-            }
-            self.wait_out_a_page().await?;
-        }
-    }
-
-    async fn wait_out_a_page(&self) -> Result<(), Failure> {
-        let failure = Failure::outage("a page comes in place of a file");
-        if self.retrier.waits_out(&failure).await { Ok(()) } else { Err(failure) }
+        let wanted = || Some(Wanted::object(object, &options));
+        self.retrier.ask_for(wanted, || self.client.objects.get_opts(object, options.clone())).await
     }
 
     async fn is_marker(&self, path: &[u8]) -> Result<bool, CorpusError> {
@@ -214,7 +189,7 @@ impl Objects {
         let mut pauses = PAUSES_FOR_A_FAILING_FILE_MS.into_iter().enumerate();
         loop {
             let failure = match client.head(&object).await.map_err(Failure::from) {
-                Ok(meta) => return Ok(Some(File { path: path.into(), stamp: stamp(&meta) })),
+                Ok(meta) => return Ok(Some(File { path: path.into(), stamp: stamp(&meta, self.store) })),
                 Err(Failure { status: Some(429), .. }) => return self.head(path).await,
                 Err(failure) if failure.is_outage() => failure,
                 Err(failure @ Failure { status: Some(401 | 403), .. }) => {
@@ -407,118 +382,6 @@ impl Objects {
         denial.map_or(Ok(None), Err)
     }
 
-    async fn get(&self, object: &Path, options: &GetOptions, bytes: u64) -> Result<GetResult, Failure> {
-        let wanted = || Some(Wanted::object(object, options));
-        self.retrier
-            .ask_for(wanted, || {
-                self.requests.hedged(bytes, || {
-                    traffic::count_request();
-                    self.client.objects.get_opts(object, options.clone())
-                })
-            })
-            .await
-    }
-
-    /// Raises `arrived_bytes` as `into` fills.
-    async fn read(
-        &self,
-        file: &File,
-        offset: u64,
-        into: &mut [u8],
-        arrived_bytes: &AtomicU64,
-    ) -> Result<(), CorpusError> {
-        let (_reading, mut abandoned) = (traffic::Reading::begin(), self.abandoned.clone());
-        let abandoned = pin!(async {
-            _ = abandoned.changed().await;
-            Err(CorpusError::unusable(
-                self.name(&file.path),
-                "is no longer read here",
-                "leave it to the other senders",
-            ))
-        });
-        select(abandoned, pin!(self.read_range(file, offset, into, arrived_bytes))).await.factor_first().0
-    }
-
-    async fn read_range(
-        &self,
-        file: &File,
-        offset: u64,
-        into: &mut [u8],
-        arrived_bytes: &AtomicU64,
-    ) -> Result<(), CorpusError> {
-        // HTTP has no empty range.
-        if into.is_empty() {
-            return Ok(());
-        }
-        let failed = |failure| match failure {
-            Failure { status: Some(404), .. } => self.changed(&file.path, Change::Removed),
-            Failure { status: Some(412), .. } => self.changed(&file.path, Change::Modified),
-            Failure { status: Some(416), .. } => self.changed(&file.path, Change::Truncated),
-            failure => failure.about(self.name(&file.path), self.store),
-        };
-        let etag = str::from_utf8(&file.stamp.version).ok();
-        let options = GetOptions {
-            if_match: etag
-                .filter(|etag| {
-                    !etag.is_empty() && !etag.starts_with(BY_TIME) && !etag.contains(char::is_control)
-                })
-                .map(|etag| format!("\"{etag}\"")),
-            range: Some((offset..offset + into.len() as u64).into()),
-            ..Default::default()
-        };
-        let _permit = self.requests.permit().await;
-        let mut attempt = 1;
-        loop {
-            let began = Instant::now();
-            let object = self.object(&file.path)?;
-            let reply = match self.get(&object, &options, into.len() as u64).await {
-                Err(failure) if failure.is_whole && self.has_a_stand_in(&object, file).await => {
-                    self.wait_out_a_page().await.map_err(failed)?;
-                    continue;
-                }
-                // The page may just have gone.
-                Err(failure) if failure.is_whole && attempt == 1 => {
-                    attempt += 1;
-                    continue;
-                }
-                reply => reply.map_err(failed)?,
-            };
-            // Not every store honours If-Match.
-            if !may_be_one_version(&file.stamp, &stamp(&reply.meta)) {
-                return Err(self.changed(&file.path, Change::Modified));
-            }
-            // object_store goes on with a reply that breaks off, but only if it has an ETag, and only for so long.
-            let has_etag = reply.meta.e_tag.is_some();
-            let may_ask_again =
-                || (!has_etag || began.elapsed() >= RETRIES_WITHIN) && attempt < CUT_SHORT_ATTEMPTS;
-            match fill(into, reply, arrived_bytes).await.map_err(Failure::from) {
-                Ok(true) => return Ok(()),
-                Ok(false) => {
-                    let (name, cause) = (self.name(&file.path), "the reply had the wrong length".into());
-                    return Err(CorpusError::Unavailable { name, cause });
-                }
-                Err(failure) if self.retrier.waits_out(&failure).await => {}
-                Err(_) if may_ask_again() => {
-                    tokio::time::sleep(CUT_SHORT_PAUSE * attempt).await;
-                    attempt += 1;
-                }
-                Err(failure) => return Err(failed(failure)),
-            }
-        }
-    }
-
-    /// Whether something else is served under a file's name, such as a page about maintenance. A server that merely
-    /// lacks ranges gives the file itself.
-    async fn has_a_stand_in(&self, object: &Path, file: &File) -> bool {
-        let size = async {
-            match self.client.objects.get(object).await {
-                Ok(reply) => Some(reply.meta.size),
-                Err(_) => Some(self.client.objects.head(object).await.ok()?.size),
-            }
-        };
-        !self.is_companion && size.await != Some(file.stamp.bytes)
-    }
-
     async fn read_part(&self, part: Result<Part, CorpusError>) -> Result<Vec<u8>, CorpusError> {
         let (file, range) = part?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
@@ -526,25 +389,9 @@ impl Objects {
     }
 }
 
-/// Returns whether the body had just that length.
-async fn fill(
-    mut into: &mut [u8],
-    reply: GetResult,
-    arrived_bytes: &AtomicU64,
-) -> object_store::Result<bool> {
-    let (mut body, all_bytes) = (reply.into_stream(), into.len());
-    while let Some(piece) = body.try_next().await? {
-        traffic::count_bytes(piece.len());
-        let Some(place) = into.split_off_mut(..piece.len()) else { return Ok(false) };
-        place.copy_from_slice(&piece);
-        arrived_bytes.fetch_max((all_bytes - into.len()) as u64, Relaxed);
-    }
-    Ok(into.is_empty())
-}
-
 impl RemoteSource for Objects {
     fn max_reads(&self) -> usize {
-        self.requests.max_reads
+        max_reads()
     }
 
     fn read_ahead(&self, parts: Vec<Result<Part, CorpusError>>, done: Box<dyn FnOnce(Reads) + Send>) {
@@ -570,34 +417,6 @@ impl RemoteSource for Objects {
         });
         PendingRead { reply, arrived_bytes, task }
     }
-}
-
-/// An object's size and version. The ETag loses its quotes, which some stores give in a header but not in a listing.
-pub(super) fn stamp(meta: &ObjectMeta) -> Stamp {
-    let version = match (meta.e_tag.as_deref(), meta.last_modified.timestamp()) {
-        (Some(etag), _) if !etag.starts_with("W/") => etag.trim_matches('"').into(),
-        // The server gave no date. A weak ETag may stay the same when the bytes do not.
-        (_, 0) => String::new(),
-        (Some(weak), time) => format!("{BY_TIME}{time}\n{weak}"),
-        (None, time) => format!("{BY_TIME}{time}"),
-    };
-    Stamp { bytes: meta.size, version: version.into() }
-}
-
-/// A new weak ETag is a reason to hash a file again, but not to refuse a read: each server of a site may have its own.
-/// Apache's is weak for a file's first second, and then the same tag is strong.
-fn may_be_one_version(known: &Stamp, found: &Stamp) -> bool {
-    let [(own, weak), (other, other_weak)] = [known, found].map(|stamp| {
-        let mut lines = stamp.version.splitn(2, |&byte| byte == b'\n');
-        (lines.next().unwrap_or_default(), lines.next())
-    });
-    let is_weak_form_of =
-        |weak: Option<&[u8]>, strong: &[u8]| weak.is_some_and(|it| it == [b"W/\"", strong, b"\""].concat());
-    known.bytes == found.bytes
-        && (own.is_empty()
-            || own == other
-            || is_weak_form_of(weak, other)
-            || is_weak_form_of(other_weak, own))
 }
 
 impl Source for Objects {

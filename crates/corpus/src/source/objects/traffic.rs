@@ -42,6 +42,13 @@ pub fn store_pace() -> StorePace {
     }
 }
 
+/// The bytes a second that each read under way would get, if stores went on at their mean pace so far.
+pub(super) fn even_share_of_the_pace() -> f64 {
+    let StorePace { bytes, busy, .. } = store_pace();
+    let reads = BUSY.lock().unwrap().reads;
+    bytes as f64 / busy.as_secs_f64().max(f64::MIN_POSITIVE) / reads.max(1) as f64
+}
+
 /// Counts as a read that is under way, until it is dropped.
 pub(super) struct Reading(());
 

@@ -4,6 +4,7 @@ use std::{
     env,
     error::Error,
     fs,
+    io::Read,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -17,9 +18,11 @@ use reqwest::{
 };
 use serde_json::{Value, json};
 
-use super::resolver::MemberResolver;
+use super::{ANSWER_WITHIN, resolver::MemberResolver};
 
 pub const CONNECT_WITHIN: Duration = Duration::from_millis(700);
+/// A request is given the time that it takes to send at this rate, on top of its timeout.
+const LEAST_BYTES_PER_S: f64 = 64e3;
 const MOST_QUOTED_CHARACTERS: usize = 200;
 
 pub struct Gateway {
@@ -81,9 +84,18 @@ impl Gateway {
         self.members.len()
     }
 
+    pub fn call(&self, method: &str, request: &Value, timeout: Duration) -> Result<Value, String> {
+        self.call_within(method, request, Some(timeout))
+    }
+
+    /// For keys that may hold megabytes. Their answer may take any time, as long as it keeps coming.
+    pub fn read_many(&self, range: &Value) -> Result<Value, String> {
+        self.call_within("kv/range", range, None)
+    }
+
     /// Sends the request to the first member that can be reached. One that may have arrived is never repeated,
     /// since the first copy could take effect after a later request.
-    pub fn call(&self, method: &str, request: &Value, timeout: Duration) -> Result<Value, String> {
+    fn call_within(&self, method: &str, request: &Value, timeout: Option<Duration>) -> Result<Value, String> {
         let (first, mut line) = (self.preferred.load(Relaxed), String::new());
         for turn in first..first + self.members.len() {
             let member = &self.members[turn % self.members.len()];
@@ -107,7 +119,7 @@ impl Gateway {
         member: &str,
         method: &str,
         request: &Value,
-        timeout: Duration,
+        timeout: Option<Duration>,
     ) -> Result<Value, Failure> {
         let token = || self.token.lock().expect("nothing panics under this lock");
         let known = token().clone();
@@ -137,19 +149,21 @@ impl Gateway {
         method: &str,
         request: &Value,
         token: Option<&str>,
-        timeout: Duration,
+        timeout: Option<Duration>,
     ) -> Result<Value, Failure> {
-        let mut post = self.http.post(format!("{member}/v3/{method}")).timeout(timeout);
+        let (mut post, request) = (self.http.post(format!("{member}/v3/{method}")), request.to_string());
+        if let Some(timeout) = timeout {
+            post = post.timeout(timeout + Duration::from_secs_f64(request.len() as f64 / LEAST_BYTES_PER_S));
+        }
         if let Some(token) = token {
             post = post.header(AUTHORIZATION, token);
         }
-        let response = post.body(request.to_string()).send();
-        let (status, body) = response
-            .and_then(|response| Ok((response.status(), response.bytes()?)))
-            .map_err(|error| match root_cause(&error) {
-                cause if error.is_connect() => Failure::NotSent(cause),
-                cause => Failure::Other(cause),
-            })?;
+        let mut response = post.body(request).send().map_err(|error| match root_cause(&error) {
+            cause if error.is_connect() => Failure::NotSent(cause),
+            cause => Failure::Other(cause),
+        })?;
+        let (status, mut body) = (response.status(), Vec::new());
+        response.read_to_end(&mut body).map_err(|error| Failure::Other(root_cause(&error)))?;
         parse_answer(status, &body).map_err(|line| {
             match status == StatusCode::UNAUTHORIZED || line.contains("auth store is old") {
                 true => Failure::NeedsLogin(line),
@@ -190,6 +204,8 @@ fn http_client(uses_tls: bool) -> Result<Client, Box<dyn Error>> {
         // A redirect could lead the password elsewhere, or out of TLS.
         .redirect(Policy::none())
         .connect_timeout(CONNECT_WITHIN)
+        // For each wait by itself, in a request with no timeout of its own.
+        .timeout(ANSWER_WITHIN)
         .dns_resolver(Arc::new(MemberResolver::default()));
     match file("ETCDCTL_CACERT")? {
         Some(pem) => builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem)?),
@@ -229,7 +245,7 @@ pub fn parse_u64(field: &Value) -> u64 {
 #[cfg(test)]
 mod tests {
     use std::{
-        io::{BufRead, BufReader, Read, Write},
+        io::{BufRead, BufReader, Write},
         net::TcpListener,
         thread,
     };
@@ -256,16 +272,21 @@ mod tests {
         }
     }
 
+    /// Returns its first line.
+    fn take_a_request(reader: &mut impl BufRead) -> String {
+        let head: Vec<_> =
+            (&mut *reader).lines().map(Result::unwrap).take_while(|it| !it.is_empty()).collect();
+        let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+        reader.read_exact(&mut vec![0; length.parse().unwrap()]).unwrap();
+        head[0].clone()
+    }
+
     /// Serves five requests. Each token is good for one of them, and a lapsed one gets no answer.
     fn serve_tokens_that_lapse(listener: &TcpListener) {
         let mut is_valid = false;
         for stream in listener.incoming().take(5) {
             let mut reader = BufReader::new(stream.unwrap());
-            let head: Vec<_> =
-                (&mut reader).lines().map(Result::unwrap).take_while(|it| !it.is_empty()).collect();
-            let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
-            reader.read_exact(&mut vec![0; length.parse().unwrap()]).unwrap();
-            let is_login = head[0].contains("authenticate");
+            let is_login = take_a_request(&mut reader).contains("authenticate");
             if std::mem::replace(&mut is_valid, is_login) || is_login {
                 let answer = b"HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{\"token\": \"t\"}";
                 reader.get_mut().write_all(answer).unwrap();
@@ -281,5 +302,30 @@ mod tests {
         let gateway = Gateway { login: Some(json!({})), ..Gateway::new(members).unwrap() };
         let succeeds = || gateway.call("kv/range", &json!({}), Duration::from_secs(30)).is_ok();
         assert_eq!([succeeds(), succeeds(), succeeds()], [true, false, true]);
+    }
+
+    /// Answers one request. It stays silent for `pause`, and then sends a space every tenth of a second for `trickle`.
+    fn slow_member(pause: Duration, trickle: Duration) -> Gateway {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let members = vec![format!("http://{}", listener.local_addr().unwrap())];
+        thread::spawn(move || {
+            let mut reader = BufReader::new(listener.accept().unwrap().0);
+            take_a_request(&mut reader);
+            thread::sleep(pause);
+            reader.get_mut().write_all(b"HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{}").unwrap();
+            for _ in 0..trickle.as_millis() / 100 {
+                thread::sleep(Duration::from_millis(100));
+                reader.get_mut().write_all(b" ").unwrap();
+            }
+        });
+        Gateway { login: None, ..Gateway::new(members).unwrap() }
+    }
+
+    #[test]
+    fn a_large_call_may_outlast_the_timeout_of_a_small_one() {
+        let (long, request) = (ANSWER_WITHIN * 5 / 4, json!({ "value": "x".repeat(2 << 20) }));
+        assert_eq!(slow_member(long, Duration::ZERO).call("kv/txn", &request, ANSWER_WITHIN), Ok(json!({})));
+        // A machine that is busy may keep the member silent for too long, so there are several tries.
+        assert!((0..10).any(|_| slow_member(Duration::ZERO, long).read_many(&json!({})).is_ok()));
     }
 }

@@ -80,7 +80,7 @@ impl Etcd {
     /// Copies the job's record, as it is at one moment, to a name that nobody uses yet.
     pub fn copy_record_to(&self, job: &str) -> Result<(), String> {
         let (start, target) = (&self.root, self.of_job(job).root);
-        let answer = self.gateway.call("kv/range", &range_of(start), ANSWER_WITHIN)?;
+        let answer = self.gateway.read_many(&range_of(start))?;
         for pair in answer["kvs"].as_array().into_iter().flatten() {
             let key = String::from_utf8_lossy(&from_base64(&pair["key"])).into_owned();
             if ![&self.leader_key, &self.folder_key, &self.launch_key, &self.masters_key].contains(&&key) {

@@ -6,7 +6,7 @@ use reshuffle_master::Saved;
 use reshuffle_wire::control::LaunchId;
 use serde_json::json;
 
-use super::{ANSWER_WITHIN, Etcd, ROOT, gateway::from_base64, runs::range_of};
+use super::{Etcd, ROOT, gateway::from_base64, runs::range_of};
 
 /// Where the record is of a job that is being given its first name.
 pub enum FormerName {
@@ -79,7 +79,7 @@ impl Etcd {
     fn keys_of_all_jobs(&self) -> Result<Vec<String>, String> {
         let mut request = range_of(ROOT);
         request["keys_only"] = json!(true);
-        let answer = empty_if_denied(self.gateway.call("kv/range", &request, ANSWER_WITHIN))?;
+        let answer = empty_if_denied(self.gateway.read_many(&request))?;
         let keys = answer["kvs"].as_array().into_iter().flatten().map(|pair| from_base64(&pair["key"]));
         Ok(keys
             .filter_map(|key| Some(String::from_utf8_lossy(&key).strip_prefix(ROOT)?.to_owned()))

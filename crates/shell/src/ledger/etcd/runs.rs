@@ -8,7 +8,7 @@ use reshuffle_wire::{control::RunId, record::JobRecord};
 use serde_json::{Value, json};
 
 use super::{
-    ANSWER_WITHIN, Etcd,
+    Etcd,
     folder_copy::{FolderCopy, run_of},
     gateway::{from_base64, parse_u64, to_base64},
     is_absent,
@@ -82,7 +82,7 @@ impl Etcd {
 
     /// The one that was written last comes last.
     fn read_runs(&self) -> Result<Vec<RunKeys>, String> {
-        let answer = self.gateway.call("kv/range", &range_of(&self.root), ANSWER_WITHIN)?;
+        let answer = self.gateway.read_many(&range_of(&self.root))?;
         let mut runs = BTreeMap::new();
         for pair in answer["kvs"].as_array().into_iter().flatten() {
             let key = String::from_utf8_lossy(&from_base64(&pair["key"])).into_owned();
