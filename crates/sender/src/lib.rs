@@ -142,7 +142,8 @@ pub struct Sender {
     streamed_since_bytes: usize,
     last_streamed_bytes: usize,
     stream_bytes: u64,
-    store_traffic: fn() -> StoreTraffic,
+    /// With the time that it has taken.
+    store_traffic: fn() -> (StoreTraffic, Duration),
     last_report: SenderReport,
 }
 
@@ -182,12 +183,12 @@ impl Sender {
             streamed_since_bytes: 0,
             last_streamed_bytes: 0,
             stream_bytes: 0,
-            store_traffic: StoreTraffic::default,
+            store_traffic: Default::default,
             last_report: SenderReport::default(),
         }
     }
 
-    pub fn reporting(self, store_traffic: fn() -> StoreTraffic) -> Self {
+    pub fn reporting(self, store_traffic: fn() -> (StoreTraffic, Duration)) -> Self {
         Self { store_traffic, ..self }
     }
 
@@ -464,6 +465,7 @@ impl Sender {
         for sent in self.transport.take_report(now).into_iter().chain(self.stream.take_reports()) {
             self.master.send(&sent, out);
         }
+        let (store, store_busy) = (self.store_traffic)();
         let report = SenderReport {
             reaches_a_relay: self.transport.is_connected() && !self.surveyor.is_undecided(),
             address: self.transport.address(),
@@ -478,7 +480,8 @@ impl Sender {
             is_blocked: self.read_errors.is_blocked(),
             reads_on: self.read_errors.reads_on() && !self.watchdog.hangs(),
             waits_for_a_plan: self.stream.waits_for_a_plan(),
-            store: (self.store_traffic)(),
+            store,
+            store_busy_ms: store_busy.as_millis() as u64,
             memory_bytes: Some(self.memory.bytes),
             file_order: self.surveyor.line_up().map(|line_up| line_up.current_offer().into()),
             mtu: self.transport.mtu(),
@@ -487,6 +490,7 @@ impl Sender {
         };
         // These change all the time, so they wait for a heartbeat.
         (self.last_report.stream_bytes, self.last_report.store) = (report.stream_bytes, report.store);
+        self.last_report.store_busy_ms = report.store_busy_ms;
         self.last_report.unreported_segments = report.unreported_segments;
         self.last_report.waits_for_a_plan = report.waits_for_a_plan;
         if let (Some(last), Some(offer)) = (&mut self.last_report.file_order, &report.file_order) {

@@ -446,6 +446,9 @@ pub struct SenderReport {
     pub waits_for_a_plan: bool,
     #[serde(default)]
     pub store: crate::status::StoreTraffic,
+    /// For how many of its milliseconds some read of the store was under way.
+    #[serde(default)]
+    pub store_busy_ms: u64,
     /// What it may use.
     #[serde(default)]
     pub memory_bytes: Option<u64>,

@@ -1,5 +1,5 @@
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
+use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_pace, store_requests};
 use reshuffle_launch::LocalWorker;
 use reshuffle_program::{host, job_corpus::JobManifests, nodes::SenderSettings, unchosen_eraser};
 use reshuffle_samples::Corpus;
@@ -101,7 +101,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
             let reader = reader.clone();
             move |demand| reader.expect_reads(demand)
         })
-        .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
+        .reporting(|| (StoreTraffic { bytes: store_bytes(), requests: store_requests() }, store_pace().busy));
     sender.call_on_goal(on_goal);
     if let Some(manifest) = args.corpus.pinned()?.filter(|_| !args.corpus.is_supervised()) {
         sender.call_on_welcome(reader.guard_against(MissedChanges::beside(manifest)));

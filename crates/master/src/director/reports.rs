@@ -212,7 +212,7 @@ impl Director {
         let Some(node) = self.nodes.get_mut(&link) else { return };
         match (message, &mut node.kind) {
             (ToMaster::Sender(report), NodeKind::Sender(last)) => {
-                let problem = report.problem.map(clipped);
+                let problem = report.problem.clone().map(clipped);
                 if let Some(problem) = problem.as_ref().filter(|_| report.is_blocked && !last.is_blocked) {
                     self.log.note(&self.state, now, format!("sender {}: {problem}", node.name));
                 } else if last.is_blocked && !report.is_blocked {
@@ -223,6 +223,7 @@ impl Director {
                     delivery
                         .segments
                         .count_bytes(link, report.stream_bytes.saturating_sub(last.stream_bytes));
+                    delivery.segments.note_store_reads(link, last, &report);
                     delivery.segments.set_planning(link, report.waits_for_a_plan && last.waits_for_a_plan);
                     if report.stream_bytes > last.stream_bytes {
                         delivery.busy.note_progress();

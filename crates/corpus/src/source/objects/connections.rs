@@ -20,7 +20,10 @@ use object_store::{
     },
 };
 use reqwest::{Method, header::CONTENT_LENGTH};
-use tokio::{sync::mpsc, time::{sleep, timeout}};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 /// A smaller body takes no time worth counting.
 const LEAST_UPLOAD_BYTES: usize = 16 << 10;
@@ -66,7 +69,8 @@ impl HttpConnector for SharedPools {
 impl HttpService for Connections {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let Pool { options, client, for_uploads } = &*self.0;
-        let is_an_upload = request.method() == Method::PUT && request.body().content_length() >= LEAST_UPLOAD_BYTES;
+        let is_an_upload =
+            request.method() == Method::PUT && request.body().content_length() >= LEAST_UPLOAD_BYTES;
         let read_timeout = is_an_upload.then(|| options.get_config_value(&ClientConfigKey::ReadTimeout));
         let Some(silence) = read_timeout.flatten().and_then(|it| humantime::parse_duration(&it).ok()) else {
             return client.execute(request).await;

@@ -13,7 +13,10 @@ use std::{
 use reshuffle_marks::mark;
 use reshuffle_node::{LinkId, Time, machine::ms};
 use reshuffle_plan::SEGMENTS;
-use reshuffle_wire::file_order::{FileOrderOffer, RANGE_BYTES, SegmentSet};
+use reshuffle_wire::{
+    control::SenderReport,
+    file_order::{FileOrderOffer, RANGE_BYTES, SegmentSet},
+};
 
 use super::{CHUNKS_A_SENDER, Chunk, SegmentScheduler};
 use crate::director::stopwatch::Stopwatch;
@@ -27,10 +30,14 @@ const MEASURE_FOR: Duration = ms(2000);
 /// A sender loses its work to an idle one that was so many times as fast. What it has read ahead is then read
 /// again, so it is first given one more measurement in which to finish.
 const TIMES_AS_FAST: f64 = 4.0;
+/// Fewer bytes from a store tell more of its latency than of a sender's port.
+const LEAST_TIMED_BYTES: u64 = RANGE_BYTES / 4;
 
 #[derive(Default)]
 pub struct ByFiles {
     speeds: BTreeMap<LinkId, Speed>,
+    /// The bytes a second at which the store has served each sender, in this stream or before it.
+    store_paces: BTreeMap<LinkId, f64>,
     measured_at: Option<Time>,
     /// These get no more work while another sender can do it.
     slow: BTreeSet<LinkId>,
@@ -48,13 +55,19 @@ pub struct ByFiles {
 struct Speed {
     busy_for: Duration,
     bytes: u64,
+    /// Ranges that share a port all end together, so a sender may read for long before it has anything to send.
+    store_bytes: u64,
     /// Over the last whole measurement.
     bytes_per_s: Option<f64>,
 }
 
 impl Speed {
     fn so_far(&self) -> f64 {
-        self.bytes as f64 / self.busy_for.as_secs_f64().max(f64::MIN_POSITIVE)
+        self.over(self.busy_for)
+    }
+
+    fn over(&self, time: Duration) -> f64 {
+        self.bytes.max(self.store_bytes) as f64 / time.as_secs_f64().max(f64::MIN_POSITIVE)
     }
 }
 
@@ -69,6 +82,17 @@ impl SegmentScheduler {
         let chunk_segments = (RANGE_BYTES * u64::from(SEGMENTS)).div_ceil(stream_bytes.max(1));
         Self::with(chunk_segments.min(SEGMENTS.into()) as u32, CHUNKS_A_SENDER)
             .keeping_in_hand(CHUNKS_A_SENDER * RANGE_BYTES, stream_bytes)
+    }
+
+    /// `last` is that sender's report before this one.
+    pub fn note_store_reads(&mut self, sender: LinkId, last: &SenderReport, report: &SenderReport) {
+        let (ByFiles { speeds, store_paces, .. }, bytes) = (&mut self.by_files, report.store.bytes);
+        if let Some(speed) = speeds.get_mut(&sender) {
+            speed.store_bytes = speed.store_bytes.saturating_add(bytes.saturating_sub(last.store.bytes));
+        }
+        if bytes >= LEAST_TIMED_BYTES {
+            store_paces.insert(sender, bytes as f64 * 1e3 / report.store_busy_ms.max(1) as f64);
+        }
     }
 
     /// Whether the ports are still left to the first reads of an early start.
@@ -149,10 +173,14 @@ impl SegmentScheduler {
             return Vec::new();
         }
         let speeds = &self.by_files.speeds;
-        let speed_of = |sender| speeds.get(sender).map(|it: &Speed| it.bytes_per_s.unwrap_or(it.so_far()));
+        // However fast it has sent what it had at hand, it would have to read another's work from the store.
+        let speed_of = |sender| {
+            let sending = speeds.get(sender).map(|it: &Speed| it.bytes_per_s.unwrap_or(it.so_far()))?;
+            Some(self.by_files.store_paces.get(sender).map_or(sending, |reading| sending.min(*reading)))
+        };
         let best = idle.into_iter().filter_map(speed_of).fold(0.0, f64::max);
         let is_slow = |(sender, speed): &(&LinkId, &Speed)| {
-            let lately = speed.bytes_per_s.map(|it| it.max(speed.bytes as f64 / MEASURE_FOR.as_secs_f64()));
+            let lately = speed.bytes_per_s.map(|it| it.max(speed.over(MEASURE_FOR)));
             self.has_work_for(**sender) && lately.is_some_and(|it| it * TIMES_AS_FAST < best)
         };
         let found = Vec::from_iter(speeds.iter().filter(is_slow).map(|(&sender, _)| sender));
@@ -189,7 +217,7 @@ impl SegmentScheduler {
 
 #[cfg(test)]
 mod tests {
-    use reshuffle_wire::file_order::LineUpId;
+    use reshuffle_wire::{file_order::LineUpId, status::StoreTraffic};
 
     use super::*;
 
@@ -259,6 +287,42 @@ mod tests {
             handed.retain(|(_, segments)| segments.contains(&10));
             assert!(scheduler.is_over() && handed.len() == 1 && handed[0].0 == LinkId(sent_by), "{handed:?}");
         }
+    }
+
+    /// The first sender has its part on its disk, and sends that at once. The second reads, and sends nothing for 10 s.
+    /// Returns whether that is taken for slow, if the store serves the two so many bytes a second.
+    fn is_a_reader_slow(paces: [u64; 2]) -> bool {
+        let offer = |own: Range<u32>| FileOrderOffer {
+            line_up: LineUpId(1),
+            holders: 2,
+            copies: own.clone().collect(),
+            in_memory: SegmentSet::default(),
+            lacks_copies: false,
+            own,
+        };
+        let report = |pace: u64, tenths: u64| SenderReport {
+            store: StoreTraffic { bytes: pace * tenths / 10, requests: 1 },
+            store_busy_ms: 100 * tenths,
+            ..Default::default()
+        };
+        let (senders, offers) = ([LinkId(0), LinkId(1)], [0..24, 24..1024].map(offer));
+        let mut scheduler = SegmentScheduler::by_files(128 * RANGE_BYTES);
+        (1..100).any(|tenths| {
+            let (now, offers) = (ms(100 * tenths), senders.into_iter().zip(&offers).collect());
+            scheduler.hand_out_by_files(now, &offers, &senders, SEGMENTS);
+            if let Some(segments) = scheduler.out[&senders[0]].first().map(|it| it.segments.clone()) {
+                scheduler.count_bytes(senders[0], RANGE_BYTES);
+                scheduler.sent(senders[0], segments);
+            }
+            scheduler.note_store_reads(senders[0], &report(paces[0], 50), &report(paces[0], 50));
+            scheduler.note_store_reads(senders[1], &report(paces[1], tenths - 1), &report(paces[1], tenths));
+            scheduler.find_slow_senders(now, &senders) == [senders[1]]
+        })
+    }
+
+    #[test]
+    fn a_sender_that_reads_is_slow_only_if_the_store_serves_another_much_faster() {
+        assert_eq!([[5_000_000, 5_000_000], [5_000_000, 500_000]].map(is_a_reader_slow), [false, true]);
     }
 
     #[test]
