@@ -59,6 +59,8 @@ pub trait Corpus: Send + Sync {
 pub enum Demand {
     /// Too little to be worth copying whole files for.
     Few,
+    /// As little, but trainers are about to wait for it.
+    FewAtOnce,
     /// Enough that a read should wait until its whole file has been copied.
     Most,
     /// As much, but trainers are reading already. The store serves a few single samples while files are copied.

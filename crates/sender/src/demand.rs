@@ -35,7 +35,8 @@ pub fn of(goal: &Goal, spec: &JobSpec, has_peers: bool) -> Demand {
         }
         Stream::Rest | Stream::Exchange => Demand::Few,
         // An early start cannot wait for copies, and to make them beside it would read the store twice.
-        _ if goal.by_files.is_some() || goal.early_start.is_some() => Demand::Few,
+        _ if goal.early_start.is_some() => Demand::FewAtOnce,
+        _ if goal.by_files.is_some() => Demand::Few,
         _ => Demand::Most,
     }
 }

@@ -3,7 +3,10 @@
 //! Senders put the corpus's shards in a row, the *line-up*, and cut that into segments. The master knows no file. It only
 //! sees whether all senders have the same line-up, and which segments each has on its disk or in memory.
 
-use std::ops::{BitAnd, BitOr, Not, Range};
+use std::{
+    ops::{BitAnd, BitOr, Not, Range},
+    time::Duration,
+};
 
 use reshuffle_agreement::newtype;
 use reshuffle_plan::SEGMENTS;
@@ -11,6 +14,9 @@ use serde::{Deserialize, Serialize};
 
 /// The size of the requests in which a stream in file order reads an object store. The master hands out no less at once.
 pub const RANGE_BYTES: u64 = 8 << 20;
+/// An early start's stream waits so long, and so do the senders' downloads. Their ranges would otherwise fill the ports just
+/// as the first reads are fetched.
+pub const FIRST_READS_TAKE: Duration = Duration::from_millis(500);
 
 newtype! {
     /// A hash of a line-up. Senders that give the same one put each sample in the same segment.

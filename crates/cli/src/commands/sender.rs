@@ -1,11 +1,15 @@
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_pace, store_requests};
+use reshuffle_corpus::{
+    CorpusError, DownloadPace, default_staging_root, set_download_pace, store_bytes, store_pace,
+    store_requests,
+};
 use reshuffle_launch::LocalWorker;
 use reshuffle_program::{host, job_corpus::JobManifests, nodes::SenderSettings, unchosen_eraser};
 use reshuffle_samples::Corpus;
+use reshuffle_samples::Demand;
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
-use reshuffle_wire::{access::Role, status::StoreTraffic};
+use reshuffle_wire::{access::Role, file_order::FIRST_READS_TAKE, status::StoreTraffic};
 
 use super::{
     changing_corpus::ChangingCorpus,
@@ -99,7 +103,10 @@ pub fn run(args: SenderSettings) -> Result<()> {
         .erasing(eraser)
         .telling_of_demand({
             let reader = reader.clone();
-            move |demand| reader.expect_reads(demand)
+            move |demand| {
+                set_download_pace(pace_for(demand));
+                reader.expect_reads(demand)
+            }
         })
         .reporting(|| (StoreTraffic { bytes: store_bytes(), requests: store_requests() }, store_pace().busy));
     sender.call_on_goal(on_goal);
@@ -110,6 +117,14 @@ pub fn run(args: SenderSettings) -> Result<()> {
         Some(digest) => start_again_with(digest, &search, &error),
         None => error,
     })
+}
+
+fn pace_for(demand: Demand) -> DownloadPace {
+    match demand {
+        Demand::AllSoon => DownloadPace::LeavingRoom,
+        Demand::FewAtOnce => DownloadPace::AfterAPause(FIRST_READS_TAKE),
+        _ => DownloadPace::Full,
+    }
 }
 
 /// Waits for the manifest with this digest, in place of one that is damaged or not the job's. Returns only on failure.

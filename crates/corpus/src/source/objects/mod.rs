@@ -3,6 +3,7 @@
 mod awaited;
 mod client;
 mod connections;
+mod download_pace;
 mod failure;
 mod login;
 mod lone_object;
@@ -22,6 +23,7 @@ mod traffic;
 mod versions;
 
 pub use awaited::{StoreRequest, awaited_request};
+pub use download_pace::{DownloadPace, set_download_pace};
 pub use lone_object::{Content, LoneObject};
 pub use source::Objects;
 pub use traffic::{StorePace, abandon_store_reads, store_bytes, store_pace, store_requests};

@@ -16,6 +16,7 @@ use tokio::sync::SemaphorePermit;
 use super::{
     awaited::Wanted,
     client::RETRIES_WITHIN,
+    download_pace,
     failure::Failure,
     requests,
     retry::{CUT_SHORT_ATTEMPTS, CUT_SHORT_PAUSE},
@@ -38,13 +39,13 @@ enum BodyEnd {
 }
 
 impl Objects {
-    /// Raises `arrived_bytes` as `into` fills.
+    /// For a part of a `download`, it keeps to the pace of those, and raises that count of bytes as `into` fills.
     pub(super) async fn read(
         &self,
         file: &File,
         offset: u64,
         into: &mut [u8],
-        arrived_bytes: &AtomicU64,
+        download: Option<&AtomicU64>,
     ) -> Result<(), CorpusError> {
         let (_reading, mut abandoned) = (traffic::Reading::begin(), self.abandoned.clone());
         let abandoned = pin!(async {
@@ -55,7 +56,7 @@ impl Objects {
                 "leave it to the other senders",
             ))
         });
-        select(abandoned, pin!(self.read_range(file, offset, into, arrived_bytes))).await.factor_first().0
+        select(abandoned, pin!(self.read_range(file, offset, into, download))).await.factor_first().0
     }
 
     async fn read_range(
@@ -63,7 +64,7 @@ impl Objects {
         file: &File,
         offset: u64,
         into: &mut [u8],
-        arrived_bytes: &AtomicU64,
+        download: Option<&AtomicU64>,
     ) -> Result<(), CorpusError> {
         let failed = |failure| match failure {
             Failure { status: Some(404), .. } => self.changed(&file.path, Change::Removed),
@@ -112,7 +113,7 @@ impl Objects {
                         false => std::future::pending().await,
                     }
                 };
-                match select(pin!(fill(into, reply, &filled, arrived_bytes)), pin!(trickles)).await {
+                match select(pin!(fill(into, reply, &filled, download)), pin!(trickles)).await {
                     Either::Left((end, _)) => end.map_err(Failure::from),
                     Either::Right(_) => Ok(BodyEnd::Trickles),
                 }
@@ -184,15 +185,18 @@ async fn fill(
     into: &mut [u8],
     reply: GetResult,
     filled: &AtomicU64,
-    arrived_bytes: &AtomicU64,
+    download: Option<&AtomicU64>,
 ) -> object_store::Result<BodyEnd> {
     let (mut body, mut rest) = (reply.into_stream(), &mut into[filled.load(Relaxed) as usize..]);
     while let Some(piece) = body.try_next().await? {
         traffic::count_bytes(piece.len());
         let Some(place) = rest.split_off_mut(..piece.len()) else { return Ok(BodyEnd::OfAnotherLength) };
         place.copy_from_slice(&piece);
-        let bytes = piece.len() as u64;
-        arrived_bytes.fetch_max(filled.fetch_add(bytes, Relaxed) + bytes, Relaxed);
+        filled.fetch_add(piece.len() as u64, Relaxed);
+        if let Some(arrived_bytes) = download {
+            arrived_bytes.fetch_max(filled.load(Relaxed), Relaxed);
+            download_pace::pay_for(piece.len()).await;
+        }
     }
     Ok(if rest.is_empty() { BodyEnd::Whole } else { BodyEnd::OfAnotherLength })
 }

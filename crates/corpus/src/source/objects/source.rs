@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, OnceLock, atomic::AtomicU64, mpsc},
+    sync::{Arc, Mutex, OnceLock, mpsc},
     time::{Duration, SystemTime},
 };
 
@@ -385,7 +385,7 @@ impl Objects {
     async fn read_part(&self, part: Result<Part, CorpusError>) -> Result<Vec<u8>, CorpusError> {
         let (file, range) = part?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.read(&file, range.start, &mut bytes, &AtomicU64::new(0)).await.map(|()| bytes)
+        self.read(&file, range.start, &mut bytes, None).await.map(|()| bytes)
     }
 }
 
@@ -413,7 +413,7 @@ impl RemoteSource for Objects {
         let counter = Arc::clone(&arrived_bytes);
         let task = client::spawn(async move {
             let mut bytes = vec![0; (range.end - range.start) as usize];
-            _ = done.send(objects.read(&file, range.start, &mut bytes, &counter).await.map(|()| bytes));
+            _ = done.send(objects.read(&file, range.start, &mut bytes, Some(&counter)).await.map(|()| bytes));
         });
         PendingRead { reply, arrived_bytes, task }
     }
@@ -495,7 +495,7 @@ impl Source for Objects {
 
     /// The read checks the version, if there is one.
     fn read_at(&self, file: &File, offset: u64, into: &mut [u8]) -> Result<bool, CorpusError> {
-        block_on(self.read(file, offset, into, &AtomicU64::new(0))).map(|()| !file.stamp.version.is_empty())
+        block_on(self.read(file, offset, into, None)).map(|()| !file.stamp.version.is_empty())
     }
 
     fn written_at(&self, path: &[u8], _: FileTime) -> Result<SystemTime, CorpusError> {

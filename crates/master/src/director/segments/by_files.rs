@@ -15,7 +15,7 @@ use reshuffle_node::{LinkId, Time, machine::ms};
 use reshuffle_plan::SEGMENTS;
 use reshuffle_wire::{
     control::SenderReport,
-    file_order::{FileOrderOffer, RANGE_BYTES, SegmentSet},
+    file_order::{FIRST_READS_TAKE, FileOrderOffer, RANGE_BYTES, SegmentSet},
 };
 
 use super::{CHUNKS_A_SENDER, Chunk, SegmentScheduler};
@@ -23,8 +23,6 @@ use crate::director::stopwatch::Stopwatch;
 
 /// A holder that is starting, or starting again, is given so long to say what it has on its disk.
 const WAIT_FOR_A_HOLDER: Duration = ms(3000);
-/// An early start's stream waits so long. Its ranges would otherwise fill the ports just before the first reads are fetched.
-const FIRST_READS_TAKE: Duration = ms(500);
 /// A sender's speed is taken over so much time in which it had work.
 const MEASURE_FOR: Duration = ms(2000);
 /// A sender loses its work to an idle one that was so many times as fast. What it has read ahead is then read
