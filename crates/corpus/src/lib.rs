@@ -83,8 +83,8 @@ pub use serving::{open, open_among, stage};
 pub use share_sizes::{ShareSize, ShareSizes};
 pub use sharing::{Activity, Duplex, Guard, ShareServer, Sharing};
 pub use source::{
-    Content, DownloadPace, Patience, Stamp, StorePace, StoreRequest, abandon_store_reads, awaited_request,
-    set_download_pace, store_bytes, store_pace, store_requests,
+    Content, Patience, Stamp, StorePace, StoreRequest, abandon_store_reads, awaited_request, pace_downloads,
+    stop_pacing_downloads, store_bytes, store_pace, store_requests,
 };
 pub use staging::{
     Erasure, RoomKeeper, StagingDisk, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,

@@ -1,12 +1,13 @@
+use std::time::Duration;
+
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use reshuffle_corpus::{
-    CorpusError, DownloadPace, default_staging_root, set_download_pace, store_bytes, store_pace,
+    CorpusError, default_staging_root, pace_downloads, stop_pacing_downloads, store_bytes, store_pace,
     store_requests,
 };
 use reshuffle_launch::LocalWorker;
 use reshuffle_program::{host, job_corpus::JobManifests, nodes::SenderSettings, unchosen_eraser};
-use reshuffle_samples::Corpus;
-use reshuffle_samples::Demand;
+use reshuffle_samples::{Corpus, Demand};
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
 use reshuffle_wire::{access::Role, file_order::FIRST_READS_TAKE, status::StoreTraffic};
@@ -104,7 +105,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
         .telling_of_demand({
             let reader = reader.clone();
             move |demand| {
-                set_download_pace(pace_for(demand));
+                pace_downloads_for(demand);
                 reader.expect_reads(demand)
             }
         })
@@ -119,11 +120,12 @@ pub fn run(args: SenderSettings) -> Result<()> {
     })
 }
 
-fn pace_for(demand: Demand) -> DownloadPace {
+/// Copies that are made ahead leave room in the port until trainers have met, and have had their first samples.
+fn pace_downloads_for(demand: Demand) {
     match demand {
-        Demand::AllSoon => DownloadPace::LeavingRoom,
-        Demand::FewAtOnce => DownloadPace::AfterAPause(FIRST_READS_TAKE),
-        _ => DownloadPace::Full,
+        Demand::AllSoon => pace_downloads(),
+        Demand::FewAtOnce => stop_pacing_downloads(FIRST_READS_TAKE),
+        _ => stop_pacing_downloads(Duration::ZERO),
     }
 }
 

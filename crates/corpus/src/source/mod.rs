@@ -9,8 +9,8 @@ mod renamed;
 
 pub use interface::{Companion, File, FileTime, Patience, RemoteSource, Source, Stamp};
 pub use objects::{
-    Content, DownloadPace, LoneObject, StorePace, StoreRequest, abandon_store_reads, awaited_request,
-    set_download_pace, store_bytes, store_pace, store_requests,
+    Content, LoneObject, StorePace, StoreRequest, abandon_store_reads, awaited_request, pace_downloads,
+    stop_pacing_downloads, store_bytes, store_pace, store_requests,
 };
 pub use pending::PendingRead;
 pub use renamed::Renamed;

@@ -23,7 +23,7 @@ mod traffic;
 mod versions;
 
 pub use awaited::{StoreRequest, awaited_request};
-pub use download_pace::{DownloadPace, set_download_pace};
+pub use download_pace::{pace_downloads, stop_pacing_downloads};
 pub use lone_object::{Content, LoneObject};
 pub use source::Objects;
 pub use traffic::{StorePace, abandon_store_reads, store_bytes, store_pace, store_requests};

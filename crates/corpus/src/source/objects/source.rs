@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use super::{
     awaited::Wanted,
     client::{self, Client, block_on},
+    download_pace,
     failure::{Failure, settings_remedy},
     lone_requests::Purpose,
     markers::{self, Listed, ParentFinder},
@@ -412,6 +413,7 @@ impl RemoteSource for Objects {
         let (objects, (done, reply), arrived_bytes) = (self.clone(), mpsc::channel(), Arc::default());
         let counter = Arc::clone(&arrived_bytes);
         let task = client::spawn(async move {
+            let _turn = download_pace::turn().await;
             let mut bytes = vec![0; (range.end - range.start) as usize];
             _ = done.send(objects.read(&file, range.start, &mut bytes, Some(&counter)).await.map(|()| bytes));
         });
