@@ -138,6 +138,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A branch read an added source in another order](trainers/a-branch-read-an-added-source-in-another-order.md)
 - [A takedown of dropped samples voided checkpoints in a branch](trainers/a-takedown-of-dropped-samples-voided-checkpoints.md)
 - [Trainers with no process group guessed](trainers/trainers-with-no-group.md)
+- [A save took a count from before a restart](trainers/a-save-took-a-count-from-before-a-restart.md)
+- [A shortage of threads ended a rank's listener](trainers/a-shortage-of-threads-ended-the-listener.md)
 
 ## Corpora and stores
 
@@ -379,9 +381,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A standby repeated a launch that a silent master had begun](masters/a-standby-repeated-a-launch.md)
 - [A change of members that had given up undid a later one](masters/a-delayed-change-undid-a-later-one.md)
 - [A master that hung up could crash etcd](masters/a-master-could-crash-etcd.md)
+- [A minority was told to leave, though most workers reached no sender](masters/a-minority-left-for-no-gain.md)
 
 ## Launches
 
+- [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)
 - [`run` deleted a job unasked](launches/run-deleted-a-job-unasked.md)
