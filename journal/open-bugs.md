@@ -68,10 +68,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_senders_stay_when_the_store_throttles_the_start_of_a_relaunch` | One probe of 5 s decides who sends, even for machines that hold their shares. |
 | `test_with_a_manifest_a_new_machine_takes_over_the_share_of_the_one_that_it_replaces` | `add_none_on_a_resume` bars every machine that was no sender before. |
 | `test_sources_of_one_file_each_are_divided_among_the_senders` | Each source has its own `Deal`, which begins with no load on any sender. |
-| `test_a_launch_whose_store_has_answered_its_probes_waits_out_an_outage` | The probe goes past the `Retrier`, which so takes the store for one that has never answered. |
-| `test_a_passing_error_with_status_400_is_tried_again` | `Failure` goes by the status, which is 400, and not by the code. |
-| `test_a_reply_that_breaks_off_goes_on_with_renewed_keys` | `object_store` resumes a body by itself, outside the `Retrier`, which alone renews a login. |
-| `test_an_upload_that_keeps_flowing_may_outlast_the_read_timeout` | The read timeout runs until the reply's headers, and so covers the upload. |
 | `test_mirrors_leave_room_for_a_checkpoint_under_a_quota` | `MirrorRoom` goes only by `statvfs`, and `EDQUOT` frees nothing. |
 | `test_mirrors_give_way_to_the_manifest_of_a_first_launch` | Room is freed by a look every 200 ms. A write that finds none deletes no mirror, and is not tried again. |
 | `test_a_job_goes_on_though_a_damaged_mirror_cannot_be_deleted` | `delete_copy` ignores its failure, so the bad copy is served for ever. |
@@ -82,8 +78,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_shards_of_a_few_samples_are_read_from_the_store_once` | Such shards have no tallies, so senders deal them otherwise than indexing did. |
 | `test_requests_to_a_web_server_do_not_grow_with_the_senders` | Each sender's machine lists the whole corpus. |
 | `test_the_replacement_of_a_masters_machine_does_not_read_the_whole_store` | `keep_manifest_late` indexes anew, though other machines have the manifest. |
-| `test_a_sender_of_several_sources_keeps_to_one_limit_on_requests` | Each `Objects` has its own `RequestLimiter` and pool. |
-| `test_a_range_whose_body_trickles_is_asked_for_again` | `RequestLimiter::hedged` covers only the wait for headers. |
 | `test_senders_send_no_sample_again_under_a_low_peer_rate` | An owner is silent to all callers while its pacer pays for one large block. |
 | `test_a_paused_owner_of_long_samples_is_given_up_after_8_s` | `lags_too_far` grants the time for all open requests, though none of their bytes arrives. |
 | `test_packets_are_large_again_once_a_paused_owner_is_back` | Small packets are asked for with every peer that is given up, and never lapse. |

@@ -82,4 +82,4 @@ Both need a stream in file order beside an exchange, which changes the master's 
 The slow tests before 0.5.0 showed that the figure above for an early start under `peers` no longer holds. It is 1.26 passes and 8.5 requests a MB, in all of nine runs, and was so at `4f7cd4ef` too. `make test` leaves that case out, so nobody had seen it.
 
 That test's store holds each large answer back for a second. Its log shows whole ranges being asked for again after 0.2 to 0.85 s, which fits the repeat of a request that seems late. The test counts the bytes that are asked for, and not those that are sent.
-The commit that brought it was not found, and no cure was tried. The test keeps its limit of 1.2, as a known issue. Behind a store that answers after 30 ms, [the cold start](../docs/benchmarks.md#from-a-bucket) read 1.03 passes.
+The commit that brought it was not found. [Repeats are now paid for in bytes](bugs/corpus/single-samples-paid-for-repeats-of-shards.md). Behind a store that answers after 30 ms, [the cold start](../docs/benchmarks.md#from-a-bucket) read 1.03 passes.

@@ -147,6 +147,15 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [With no manifest, a loader's process read a changed file](corpus/a-loaders-process-read-a-changed-file.md)
 - [With a manifest at a URL, a resume waited for a corpus that was down](corpus/a-resume-waited-for-its-corpus.md)
 - [A weak ETag that turned strong was taken for a change](corpus/a-weak-etag-turned-strong.md)
+- [An outage ended a launch whose store had answered its probes](corpus/a-probe-was-no-answer.md)
+- [A reply that broke off went on with lapsed keys](corpus/a-broken-reply-kept-lapsed-keys.md)
+- [A sender had a limit on requests for each source](corpus/a-limit-for-each-source.md)
+- [A reply that trickled was never asked for again](corpus/a-reply-that-trickled.md)
+- [Single samples paid for repeats of whole shards](corpus/single-samples-paid-for-repeats-of-shards.md)
+- [Passing errors with status 400, or as a web page, ended a launch](corpus/passing-errors-in-other-forms.md)
+- [A transfer that kept flowing was given up as late](corpus/a-flowing-transfer-was-late.md)
+- [An ETag in base64 was taken for weak](corpus/an-etag-in-base64-was-weak.md)
+- [Senders on equal ports were called slow](corpus/equal-senders-were-called-slow.md)
 - [Files that the format had dropped were samples](corpus/stale-files-were-samples.md)
 - [An `--exclude` inside another was refused](corpus/an-exclusion-inside-another.md)
 - [Image labels were wrong](corpus/image-labels-were-wrong.md)
