@@ -78,6 +78,3 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_shards_of_a_few_samples_are_read_from_the_store_once` | Such shards have no tallies, so senders deal them otherwise than indexing did. |
 | `test_requests_to_a_web_server_do_not_grow_with_the_senders` | Each sender's machine lists the whole corpus. |
 | `test_the_replacement_of_a_masters_machine_does_not_read_the_whole_store` | `keep_manifest_late` indexes anew, though other machines have the manifest. |
-| `test_senders_send_no_sample_again_under_a_low_peer_rate` | An owner is silent to all callers while its pacer pays for one large block. |
-| `test_a_paused_owner_of_long_samples_is_given_up_after_8_s` | `lags_too_far` grants the time for all open requests, though none of their bytes arrives. |
-| `test_packets_are_large_again_once_a_paused_owner_is_back` | Small packets are asked for with every peer that is given up, and never lapse. |
