@@ -27,7 +27,7 @@ So one path must also end in the other, and the two readings must differ. Under 
 
 If both a file's name and its reading have changed, neither bytes nor times tie its rows to the old ones. That [lost takedowns](bugs/changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md).
 
-**The rule** is in `renamed_files.rs`, and only `index` applies it. A new file is a former one that has gone if it has its size and, read with the former one's path, columns and types, gives every one of its rows. `index` then repeats the takedown on the new manifest. A row whose new bytes are common gets a blank mark, which binds only its id there, and each later `index` proves it again from the first takedown.
+**The rule** is in `rereading.rs`, and only `index` applies it. A new or touched file is a former one that is no longer there unchanged if it has its size and, read with the former one's path, columns and types, gives every one of its rows. A file that gave those rows all along is a twin, and not that one. `index` then repeats the takedown on the new manifest. A row whose new bytes are common gets a blank mark, which binds only its id there, and each later `index` proves it again from the first takedown.
 
 We first tried another rule in 40fccc55a, and undid it. If a file with a taken-down row has gone, and one of its size has come that is read in another way, that row is unclear. `index` reads the new file with the old one's path, columns and types, and compares the row's hash.
 
@@ -45,6 +45,28 @@ We first tried another rule in 40fccc55a, and undid it. If a file with a taken-d
 Today's rule compares all rows, so one equal row proves nothing. It stops at the first row that differs. And it leaves no row unclear, so it stops no job.
 
 **Left.** A job on a former manifest misses a takedown that is made on a later one, in such a file. Nothing reads the corpus at that time. To close that needs a hash of each file in the manifest.
+
+## Rows that are down by their bytes
+
+Bytes follow a row to another file, and a file follows it to other bytes. [One step after the other lost it](bugs/changes/a-row-that-was-down-by-its-bytes-returned.md), since the second step started from the takedown's own manifest.
+
+**The rule.** Each step starts from all that the step before has found.
+
+- Before `index` replaces a manifest, it repeats on it the takedowns of rows that lie where no takedown's own manifest has them.
+- A row with the bytes of one that was found by its file is a copy, if the manifest has all of the takedown's columns. Under fewer, `index` reads the row's file with the takedown's columns.
+
+| option | outcome |
+|---|---|
+| Tie rows as soon as `index` finds them | Not built. It misses what an earlier release indexed, and a takedown that is made on a former manifest afterwards |
+| Follow rows from every manifest that was set aside | Not built. Each `index` would open all of them |
+| Follow rows from the one that is being replaced, with no file | Not built. An `index` that is killed after it has replaced the manifest no longer knows which that was |
+| Take down every row with the same new bytes | Under `--columns year` that is much of the corpus |
+
+A tester's random histories have nine steps each: take down on any manifest, rename, copy, cut, touch, grow, or change the columns. Of 100, 13 lost a row and 10 were refused by `index` before. Now none loses a row, and 6 are refused.
+
+**Cost,** not timed. An `index` after rows have moved writes one more takedown. While a taken-down row's bytes are common, each `index` reads the files that have them and are newer than the takedown. With shards of one size in partitions, it also opens each newer shard once for each deleted one that had a takedown.
+
+**Left.** After a takedown on a former manifest with more columns, a later copy stays until the next `index`. And a copy is read without the types that other files had settled for its original.
 
 ## Manifests of 0.3.0
 

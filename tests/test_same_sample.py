@@ -214,6 +214,117 @@ def test_a_former_manifest_has_a_hole_for_a_row_that_was_taken_down_under_a_new_
         assert visible(folder, Path(former)) == all_rows(0) - {"0.parquet#2"}
 
 
+def shard_of(*ids: int) -> bytes:
+    return rows(ids).replace(b"{", b'{"lang": "de", ')
+
+
+def ids_under(folder: Path, manifest: Path, *columns: str) -> list[int]:
+    with reshuffle.open(folder, manifest, columns=list(columns)) as data:
+        return sorted(reshuffle.row(sample)["id"] for _, sample in data.items())
+
+
+@pytest.mark.parametrize("is_cut_first", [False, True])
+def test_a_row_that_was_followed_by_its_bytes_stays_down_under_other_columns(
+    folder: Path, take_down: TakeDown, is_cut_first: bool
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    write(folder, {"a.jsonl": shard_of(0, 2, 1)})
+    output_of(*index)
+    take_down(manifest, ["a.jsonl#2"])
+    write(folder, {"b.jsonl": shard_of(3, 4, 1, 5)})
+    if is_cut_first:
+        write(folder, {"a.jsonl": shard_of(0, 2)})
+    output_of(*index)
+    output_of(*index, "--columns", "id")
+    assert ids_under(folder, manifest, "id") == [0, 2, 3, 4, 5]
+
+
+@pytest.mark.parametrize("has_more_columns", [False, True])
+def test_a_takedown_on_a_former_manifest_has_a_later_copy_under_other_columns(
+    folder: Path, take_down: TakeDown, has_more_columns: bool
+) -> None:
+    """Under more columns equal bytes show the copy. Under fewer, `index` must read its file."""
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    before, after = (["--columns", "id"], [])[:: 1 if has_more_columns else -1]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*index, *before)
+    write(folder, {"b.jsonl": shard_of(3, 4, 1, 5)})
+    take_down(output_of(*index, *after).split("give it --manifest ")[1].split()[0], ["a.jsonl#1"])
+    if not has_more_columns:
+        output_of(*index, *after)
+    assert ids_under(folder, manifest, *after[1:]) == [0, 2, 3, 4, 5]
+
+
+def test_a_copy_under_fewer_columns_is_down_without_another_index(folder: Path, take_down: TakeDown) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*index)
+    write(folder, {"b.jsonl": shard_of(3, 4, 1, 5)})
+    take_down(output_of(*index, "--columns", "id").split("give it --manifest ")[1].split()[0], ["a.jsonl#1"])
+    with bug_shows():
+        assert ids_under(folder, manifest, "id") == [0, 2, 3, 4, 5]
+
+
+def test_a_row_stays_down_in_shards_of_one_size_that_swap_names_under_other_columns(
+    folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    write(folder, {"a.jsonl": shard_of(1, 2, 3), "b.jsonl": shard_of(4, 5, 6)})
+    output_of(*index)
+    take_down(manifest, ["a.jsonl#1"])
+    (folder / "b.jsonl").rename(folder / "c.jsonl")
+    (folder / "a.jsonl").rename(folder / "b.jsonl")
+    os.utime(folder / "b.jsonl", (1e9, 1e9))
+    output_of(*index, "--columns", "id")
+    assert ids_under(folder, manifest, "id") == [1, 3, 4, 5, 6]
+
+
+def test_a_deleted_files_twin_in_another_partition_keeps_its_rows(folder: Path, take_down: TakeDown) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    save(first := folder / "lang=de/0.parquet")
+    save(twin := folder / "lang=en/0.parquet")
+    output_of(*index)
+    take_down(manifest, ["lang=de/0.parquet#2"])
+    first.unlink()
+    os.utime(twin, (1e9, 1e9))
+    output_of(*index)
+    assert len(visible(folder, manifest)) == 4
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_indexing_at_a_new_place_asks_for_the_manifest_that_shows_a_row(
+    tmp_path: Path, folder: Path, take_down: TakeDown, is_lost: bool
+) -> None:
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of("index", folder, "--manifest", manifest := folder.with_name("job"))
+    take_down(manifest, ["a.jsonl#1"])
+    (new := tmp_path / "new").mkdir()
+    for file in [*manifest.parent.glob("job.takedown-*"), *manifest.parent.glob("job.made-taken-*")]:
+        shutil.copy(file, new)
+    if is_lost:
+        write(folder, {"a.jsonl": shard_of(0, 2)})
+    index = ["index", f"--source=web={folder}", "--columns", "id", "--manifest", new / "job"]
+    former = Path(refusal(*index).split("taken down from to ")[1].split(",")[0])
+    former.write_bytes(b"{}" if is_lost else manifest.read_bytes())
+    output_of(*index)
+    assert visible({"web": folder}, new / "job") == {"web/a.jsonl#0", f"web/a.jsonl#{1 if is_lost else 2}"}
+
+
+def test_rows_are_not_indexed_anew_past_a_takedown_that_cannot_be_read(
+    folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*index)
+    take_down(manifest, ["a.jsonl#1"])
+    (folder / "a.jsonl").rename(folder / "b.jsonl")
+    (file := manifest.with_name("job.takedown-1")).rename(away := file.with_name("away"))
+    assert "is missing" in refusal(*index, "--columns", "id")
+    away.rename(file)
+    output_of(*index, "--columns", "id")
+    assert ids_under(folder, manifest, "id") == [0, 2]
+
+
 def all_rows(*shards: int) -> set[str]:
     return {f"{shard}.parquet#{row}" for shard in shards for row in range(4)}
 

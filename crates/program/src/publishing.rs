@@ -30,6 +30,7 @@ pub fn index_at(
     };
     let (found, home) = (found.map(|it| place.check_kind(None, it)).transpose()?, place.home()?);
     let leads_elsewhere = home.to_string() != place.to_string();
+    let mut takedowns = None;
     if let Some(found) = &found {
         ensure!(
             corpus.view.is_none() || found.selection() == corpus.selection,
@@ -38,8 +39,8 @@ pub fn index_at(
             found.selection()
         );
         // Without the files that hold only taken-down samples, indexing would make a manifest that no job of this one can use.
-        let has_takedowns =
-            Takedowns::read(place).is_ok_and(|it| !it.is_empty() && it.apply_to(found).is_ok());
+        takedowns = Takedowns::to_follow(place, found)?;
+        let has_takedowns = takedowns.as_ref().is_some_and(|it| it.apply_to(found).is_ok());
         if (leads_elsewhere || has_takedowns) && found.selection() == corpus.selection {
             match hold_to(corpus, found, Strays::RefuseUnderAnyName) {
                 Ok(()) => return Ok((found.clone(), None)),
@@ -53,6 +54,12 @@ pub fn index_at(
         "{place} is not the manifest of the corpus as it is now, and its takedowns are kept beside {home}, to which it \
          leads; to index anew, give --manifest {home}"
     );
+    if let Some((takedowns, found)) = takedowns.as_mut().zip(found.as_ref()) {
+        let context = || {
+            format!("{place} is not replaced, since its takedowns must first note where their rows now are")
+        };
+        takedowns.mark_new_places(found).with_context(context)?;
+    }
     let former = found.map(|it| it.digest());
     let made = match place {
         ManifestPlace::Path(path) => {

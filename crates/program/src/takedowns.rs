@@ -321,24 +321,59 @@ impl Takedowns {
         Ok(drops)
     }
 
+    /// For `reshuffle index`, if there are any. Its keys need not see beside the manifest, but the takedowns that they do
+    /// see must follow this manifest's rows.
+    pub fn to_follow(place: &ManifestPlace, manifest: &Manifest) -> Result<Option<Self>, CorpusError> {
+        match Self::read(place) {
+            Err(error) if error.leaves_open_whether_it_exists() || !manifest.has_rows() => Ok(None),
+            outcome => Ok(Some(outcome?).filter(|it| !it.is_empty())),
+        }
+    }
+
     /// Spares all who use this new manifest the search for the samples that were taken down from earlier ones.
     pub fn carry_over_to(&self, whole: &Manifest) -> Result<()> {
         note_all(&self.all(), whole, &self.home)
     }
 
+    fn down_in(&self, whole: &Manifest) -> Result<SampleSet, CorpusError> {
+        Ok(SampleSet::union(find_all(&self.all(), whole, &self.home, &[])?.iter().map(|it| &it.samples)))
+    }
+
+    /// Before this manifest is replaced, repeats on it the takedowns of rows that it has in other files or places than
+    /// theirs had. The next one then finds those however it reads them.
+    pub fn mark_new_places(&mut self, whole: &Manifest) -> Result<()> {
+        let open = |digest| open_by_digest(&self.home, digest);
+        let untied = Takedown::untied_among(&self.all(), whole, &self.down_in(whole)?, &open)?;
+        self.repeat(Takedown::repeating, whole, &untied)
+    }
+
     /// Repeats on this new manifest of the `corpus` the takedowns of rows that it reads as other bytes. Later manifests
-    /// then know those too, and this one knows the rows whose files were renamed as well.
+    /// then know those too, and this one knows the rows that only reading can find.
     pub fn mark_new_bytes(&mut self, whole: &Manifest, corpus: &Location) -> Result<()> {
-        let found =
-            Vec::from_iter(find_all(&self.all(), whole, &self.home, &[])?.into_iter().map(|it| it.samples));
-        let (down, open) = (SampleSet::union(&found), |digest| open_by_digest(&self.home, digest));
-        let renamed = Takedown::find_in_renamed_files(&self.all(), whole, &down, corpus, &open)?;
-        let unmarked = Takedown::unmarked_among(&self.all(), whole, &SampleSet::union([&down, &renamed]))?;
-        let common = renamed.retaining(|&id| !unmarked.has(id));
-        for (make, samples) in [(Takedown::repeating as Make, unmarked), (Takedown::only_here, common)] {
-            if !samples.is_empty() {
-                self.add_as(make, whole, &samples)?;
-            }
+        let (down, open) = (self.down_in(whole)?, |digest| open_by_digest(&self.home, digest));
+        let read = Takedown::find_by_reading(&self.all(), whole, &down, corpus, &open)?;
+        let unmarked = Takedown::unmarked_among(&self.all(), whole, &SampleSet::union([&down, &read]))?;
+        self.repeat(Takedown::repeating, whole, &unmarked)?;
+        self.repeat(Takedown::only_here, whole, &read.retaining(|&id| !unmarked.has(id)))
+    }
+
+    fn repeat(&mut self, make: Make, whole: &Manifest, samples: &SampleSet) -> Result<()> {
+        if samples.is_empty() { Ok(()) } else { self.add_as(make, whole, samples).map(drop) }
+    }
+
+    /// Fails if rows of this new manifest may be taken down, and the manifest that would show it is missing.
+    pub fn demand_their_manifests(&self, whole: &Manifest, down: &SampleSet) -> Result<()> {
+        let own = self.places.last().into_iter().flat_map(ChangeFiles::entries).map(|it| it.1);
+        for takedown in own.filter(|it| it.made_on() != whole.digest()) {
+            let former = place_of_former(&self.home, takedown.made_on());
+            ensure!(
+                !former.is_shown_absent()
+                    || open_by_digest(&self.home, takedown.made_on())?.is_some()
+                    || !takedown.needs_its_manifest(whole, down)?,
+                "some samples that were taken down are not found in it; copy the manifest that they were taken down \
+                 from to {former}, and run this again. If that is lost, and the corpus no longer has them, write {{}} \
+                 into a file of that name"
+            );
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ mod mixed;
 mod parts;
 mod paths;
 mod read;
-mod renamed_files;
+mod rereading;
 mod sameness;
 mod scan;
 mod shared;

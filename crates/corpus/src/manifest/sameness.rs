@@ -43,14 +43,24 @@ pub struct Row<'a> {
     pub place: u64,
 }
 
+/// Tells a file from the others of its manifest: its source and its path.
+pub type FileId<'a> = (Option<&'a str>, &'a [u8]);
+
 impl<'a> Row<'a> {
-    /// Tells its file from the others of its manifest.
-    pub fn file_id(&self) -> (Option<&'a str>, &'a [u8]) {
+    pub fn file_id(&self) -> FileId<'a> {
         (self.source, &self.file.file.path)
     }
 
     pub fn is_read_unlike(&self, other: &Row) -> bool {
         self.reading != other.reading
+    }
+
+    /// Whether rows that are equal under its columns are equal under the other's too. Both are of one file, whose folders
+    /// may give columns.
+    pub fn has_the_columns_of(&self, other: &Row) -> bool {
+        let [ours, theirs] = [self, other].map(|it| &it.files.selection.columns);
+        (ours.is_empty() || !theirs.is_empty() && ours.is_superset(theirs))
+            && self.file.file.path.ends_with(&other.file.file.path)
     }
 }
 
@@ -75,6 +85,11 @@ pub enum Likeness {
 }
 
 impl Traits<'_> {
+    /// The best hash that it has.
+    pub fn bytes(&self) -> u64 {
+        self.content.unwrap_or(self.stored)
+    }
+
     pub fn hashes(&self) -> impl Iterator<Item = u64> + use<> {
         self.content.filter(|&it| it != self.stored).into_iter().chain([self.stored])
     }
@@ -127,11 +142,11 @@ impl<'a> Samples<'a> {
         self.spans.iter().any(|it| !it.1.is_empty())
     }
 
-    /// Whether it has a file of that name and size, in that source. The row may be of another manifest.
+    /// Whether it has the row's file, unchanged and in the same source. The row may be of another manifest.
     pub fn has_the_file_of(&self, row: &Row) -> bool {
         let File { path, stamp, .. } = &row.file.file;
         let mut sources = self.spans.iter().filter(|it| it.0.source == row.source);
-        sources.any(|it| it.1.get(&path[..]).is_some_and(|it| it.0.file.stamp.bytes == stamp.bytes))
+        sources.any(|it| it.1.get(&path[..]).is_some_and(|it| it.0.file.stamp == *stamp))
     }
 
     pub fn all_ids(&self) -> Range<u64> {
@@ -202,6 +217,11 @@ impl<'a> Samples<'a> {
 }
 
 impl Manifest {
+    /// Whether the bytes of some samples depend on how their files are read.
+    pub fn has_rows(&self) -> bool {
+        Samples::of(self).has_rows()
+    }
+
     /// From now on, takedowns see the keys of this added source as its job does.
     #[must_use]
     pub fn added_as(self, name: &str) -> Self {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     read::Manifest,
-    renamed_files::rows_again,
+    rereading::Rereading,
     sameness::{Likeness, Samples, Traits},
 };
 use crate::{CorpusError, Location};
@@ -59,7 +59,7 @@ impl Mark {
     const BLANK: Self = Self { key: 0, content: 0 };
 
     fn of(sample: &Traits) -> Self {
-        Self { key: sample.key, content: sample.content.unwrap_or(sample.stored) }
+        Self { key: sample.key, content: sample.bytes() }
     }
 
     fn has_the_key_of(self, sample: &Traits) -> bool {
@@ -111,7 +111,7 @@ impl Takedown {
         Self::marking(whole, samples, |it| Mark { key: !it.key, ..Mark::of(it) })
     }
 
-    /// For rows of renamed files whose new bytes other samples have too. It has no sample of any other manifest.
+    /// For rows whose new bytes other samples have too. It has no sample of any other manifest.
     pub fn only_here(whole: &Manifest, samples: SampleSet) -> Result<Self, CorpusError> {
         Self::marking(whole, samples, |_| Mark::BLANK)
     }
@@ -194,16 +194,33 @@ impl Takedown {
             if let Some(own) = own.as_ref().filter(|_| !samples.is_empty()).map(Samples::of) {
                 others.extend(with_hashes_of(&samples, &own, own.all_ids())?.iter().flat_map(Traits::hashes));
             }
+            let mut with_copies = Vec::new();
             for (it, sample, by_row) in doubtful {
                 let is_another = sample.hashes().any(|it| others.contains(&it));
                 let (down, rewritten, cleared) = &mut found[it.takedown];
                 match by_row {
-                    Likeness::Same if it.mark.has_the_key_of(&sample) || !is_another => down.push(sample.id),
+                    Likeness::Same if it.mark.has_the_key_of(&sample) || !is_another => {
+                        down.push(sample.id);
+                        let rows = sample.row.zip(it.traits.and_then(|it| it.row));
+                        if rows.is_some_and(|(new, old)| new.has_the_columns_of(&old)) {
+                            with_copies.push((it, sample));
+                        }
+                    }
                     _ if is_another => {
                         cleared.extend(it.mark.repeats_the_key_of(&sample).then_some(sample.id))
                     }
                     Likeness::Other if it.mark.key != sample.key => {}
                     _ => rewritten.push(sample.id),
+                }
+            }
+            // Under fewer columns, equal bytes show no copy.
+            let mut by_bytes = FxHashMap::<_, Vec<_>>::default();
+            with_copies.iter().for_each(|(it, row)| by_bytes.entry(row.bytes()).or_default().push(it));
+            let rows = Vec::from_iter(with_copies.iter().map(|it| it.1));
+            for copy in with_hashes_of(&rows, &all, all.all_ids())? {
+                let taken = by_bytes.get(&copy.bytes()).into_iter().flatten();
+                for it in taken.filter(|it| !it.is_held_out || copy.id.0 < whole.sizes().samples()) {
+                    found[it.takedown].0.push(copy.id);
                 }
             }
         }
@@ -231,26 +248,72 @@ impl Takedown {
         Ok(self.marks().into_iter().map(taken).filter(|it| it.mark != Mark::BLANK).collect())
     }
 
-    /// The samples of the `whole` manifest that are not `down`, though they are taken-down rows: their files have other
-    /// names by now, and are read in another way. It reads any file of the `corpus` that may be such a one.
-    pub fn find_in_renamed_files(
+    /// The samples of the `whole` manifest that are not `down`, though they are taken-down rows or copies of those. It
+    /// reads any file of the `corpus` that may have one.
+    pub fn find_by_reading(
         takedowns: &[&Self],
         whole: &Manifest,
         down: &SampleSet,
         corpus: &Location,
         open: OpenByDigest,
     ) -> Result<SampleSet, CorpusError> {
-        let (now, mut found) = (Samples::of(whole), Vec::new());
+        let (now, mut found) = (Samples::of(whole), SampleSet::default());
         let digests = FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest));
         for digest in digests.into_iter().filter(|&it| it != whole.digest() && now.has_rows()) {
             let Some(own) = open(digest)? else { continue };
-            let (former, mut rows) = (Samples::of(&own), Vec::new());
-            for it in takedowns.iter().filter(|it| it.manifest == digest) {
-                rows.extend(it.taken(0, Some(&former))?.into_iter().filter_map(|it| it.traits));
+            let (former, mut taken) = (Samples::of(&own), Vec::new());
+            let theirs = Vec::from_iter(takedowns.iter().copied().filter(|it| it.manifest == digest));
+            for it in &theirs {
+                taken.extend(it.taken(0, Some(&former))?.into_iter().filter_map(|it| it.traits));
             }
-            found.extend(rows_again(&rows, &former, &now, down, corpus)?);
+            let rereading = Rereading { corpus, now: &now, former: &former };
+            let renamed = SampleSet::from_iter(rereading.in_renamed_files(&taken, down)?);
+            let places = FxHashSet::from_iter(taken.iter().filter_map(|it| Some(it.row?.place)));
+            let (marked, mut known) =
+                (marked_bytes(&theirs), now.with_ids(&SampleSet::union([down, &renamed]))?);
+            known.retain(|it| it.row.is_some_and(|it| places.contains(&it.place)));
+            known.retain(|it| !it.hashes().any(|it| marked.contains(&it)));
+            let mut alike = with_hashes_of(&known, &now, 0..whole.sizes().samples())?;
+            alike.retain(|it| !down.has(it.id) && !renamed.has(it.id));
+            let copies = SampleSet::from_iter(rereading.copies_among(&alike, &taken)?);
+            found = SampleSet::union([&found, &renamed, &copies]);
         }
-        Ok(found.into_iter().collect())
+        Ok(found)
+    }
+
+    /// Those of these samples of the `whole` manifest that are `down` only by their bytes: no takedown's own manifest has
+    /// them in those files. Another reading would lose them.
+    pub fn untied_among(
+        takedowns: &[&Self],
+        whole: &Manifest,
+        down: &SampleSet,
+        open: OpenByDigest,
+    ) -> Result<SampleSet, CorpusError> {
+        let (all, marked) = (Samples::of(whole), marked_bytes(takedowns));
+        let mut untied = if all.has_rows() { all.with_ids(down)? } else { Vec::new() };
+        untied.retain(|it| it.id.0 < whole.sizes().samples() && it.hashes().any(|it| marked.contains(&it)));
+        for digest in FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest)) {
+            let Some(own) = (!untied.is_empty()).then(|| open(digest)).transpose()?.flatten() else {
+                continue;
+            };
+            let ids = SampleSet::union(takedowns.iter().filter_map(|it| it.samples_in(digest)));
+            let rows = Samples::of(&own).with_ids(&ids)?;
+            let tied =
+                FxHashSet::from_iter(rows.iter().filter_map(|it| it.row).map(|it| (it.file_id(), it.place)));
+            untied.retain(|it| it.row.is_some_and(|it| !tied.contains(&(it.file_id(), it.place))));
+        }
+        Ok(untied.iter().filter(|it| it.row.is_some()).map(|it| it.id).collect())
+    }
+
+    /// Whether the `whole` manifest has rows, and lacks some of its bytes among the samples that are `down`. Only its own
+    /// manifest then tells a row that was cut out from one that is read in another way.
+    pub fn needs_its_manifest(&self, whole: &Manifest, down: &SampleSet) -> Result<bool, CorpusError> {
+        let all = Samples::of(whole);
+        if !all.has_rows() {
+            return Ok(false);
+        }
+        let found = FxHashSet::from_iter(all.with_ids(down)?.iter().flat_map(Traits::hashes));
+        Ok(self.marks().iter().any(|it| *it != Mark::BLANK && !found.contains(&it.content)))
     }
 
     /// Those of these samples of the `whole` manifest that are `down` only by their rows, and that marks of their bytes
@@ -264,11 +327,9 @@ impl Takedown {
         if !all.has_rows() {
             return Ok(SampleSet::default());
         }
-        let marked = FxHashSet::from_iter(takedowns.iter().flat_map(|it| it.marks()).map(|it| it.content));
-        let mut unmarked = all.with_ids(down)?;
+        let (marked, mut unmarked) = (marked_bytes(takedowns), all.with_ids(down)?);
         unmarked.retain(|it| !it.hashes().any(|it| marked.contains(&it)));
-        let ids = if unmarked.is_empty() { 0..0 } else { 0..whole.sizes().samples() };
-        let alike = with_hashes_of(&unmarked, &all, ids)?;
+        let alike = with_hashes_of(&unmarked, &all, 0..whole.sizes().samples())?;
         let common =
             FxHashSet::from_iter(alike.iter().filter(|it| !down.has(it.id)).flat_map(Traits::hashes));
         unmarked
@@ -301,11 +362,17 @@ impl Takedown {
     }
 }
 
+fn marked_bytes(takedowns: &[&Takedown]) -> FxHashSet<u64> {
+    takedowns.iter().flat_map(|it| it.marks()).map(|it| it.content).collect()
+}
+
 fn with_hashes_of<'a>(
     samples: &[Traits],
     all: &Samples<'a>,
     ids: std::ops::Range<u64>,
 ) -> Result<Vec<Traits<'a>>, CorpusError> {
     let hashes = FxHashSet::from_iter(samples.iter().flat_map(Traits::hashes));
-    all.matching(ids, |it, _| it.hashes().any(|it| hashes.contains(&it)))
+    all.matching(if samples.is_empty() { 0..0 } else { ids }, |it, _| {
+        it.hashes().any(|it| hashes.contains(&it))
+    })
 }
