@@ -155,7 +155,7 @@ def test_a_woken_master_steps_down_and_its_followers_find_the_new_one(up, corpus
 
     old, new = status_of(cluster, "m0"), status_of(cluster, "m1")
     assert (old["leads"], old["members"]) == (False, cluster.workers)
-    assert "superseded" in old["next"]["blocked"]
+    wait_until(lambda: status_of(cluster, "m0")["next"]["blocked"] is None, "the old master stands by")
     assert (new["leads"], new["term"], new["epoch"], new["members"]) == (True, term, 2, cluster.workers)
     asked_of_both = subprocess.check_output([cluster.program, "status", both, "--json"])
     assert json.loads(asked_of_both)["leads"]

@@ -108,11 +108,10 @@ impl Master {
         })
     }
 
-    /// Whether this master has never led and no worker has come to it, which is no cause for alarm.
+    /// Whether no worker has come to this master, which has never led or has made way. That is no cause for alarm.
     fn is_idle_standby(&self) -> bool {
-        self.council.led_in().is_none()
-            && self.director.logbook().epochs.is_empty()
-            && !self.director.has_workers()
+        let has_never_led = self.council.led_in().is_none() && self.director.logbook().epochs.is_empty();
+        (has_never_led || self.has_made_way) && !self.director.has_workers()
     }
 
     /// Works out what `status` gives as the obstacle. Until this master has a view, that of the last one stands.

@@ -128,6 +128,8 @@ pub struct Master {
     heard_most_members_at: Time,
     /// Until then another master counts as leading, since it has said so.
     stands_by_until: Time,
+    /// Another master has said that it leads since this one last had a worker.
+    has_made_way: bool,
 }
 
 impl Master {
@@ -169,6 +171,7 @@ impl Master {
             woke_at: Time::ZERO,
             heard_most_members_at: now,
             stands_by_until: Time::ZERO,
+            has_made_way: false,
         };
         for spec in mem::take(&mut master.config.expected.changed) {
             master.council.take_kept_changes(master.config.job.clone(), spec).map_err(Exit::Fatal)?;
@@ -309,6 +312,7 @@ impl Master {
             self.woke_at = now;
         }
         self.director.watch_for_silence(now, out);
+        self.has_made_way = (self.has_made_way || now < self.stands_by_until) && !self.director.has_workers();
         self.director.measure_the_fill(now);
         let corpus = self.spec().map(|spec| spec.corpus);
         let is_sure_of_the_job = self.has_quorum(now);

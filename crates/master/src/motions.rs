@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reshuffle_agreement::{Quorum, Word};
 use reshuffle_node::{LinkId, Outbox, Time};
 use reshuffle_plan::Membership;
-use reshuffle_wire::{control::Term, record::Decisions};
+use reshuffle_wire::{control::Term, record::Decisions, roster::RequestId};
 
 use crate::{Master, council::Motion, director::Evictions, roster, wish::Wish};
 
@@ -55,7 +55,11 @@ impl Master {
         }
         let by = match purpose {
             Purpose::Launch => "a launch",
-            Purpose::Request(_) => "an operator",
+            // Only an operator's request leaves its name in the roster.
+            Purpose::Request(link) => match record.payload.roster.last_request {
+                Some(id) if id == RequestId(self.config.id, link.0) => "an operator",
+                _ => "`reshuffle run`",
+            },
             Purpose::Eviction { is_early: false } => "--evict-after",
             Purpose::Eviction { is_early: true } => "the other members' trainers",
             Purpose::Upkeep | Purpose::Release => "a ballot that was repeated",

@@ -58,6 +58,17 @@ fn a_shown_drop_is_confirmed_only_once_it_is_committed() {
 }
 
 #[test]
+fn a_master_that_restarts_welcomes_workers_without_the_drops_that_their_records_have() {
+    let (mut job, record) = launched_without_its_drop();
+    assert_eq!(show(&mut job, &record), Order::Alive);
+    job.restart_master(0);
+    job.workers[0].welcomed_with = None;
+    assert!(job.leads(0));
+    assert_eq!(job.workers[0].welcomed_with.as_ref().unwrap().removals(), []);
+    assert_eq!(job.workers[0].told.as_ref().unwrap().spec.changed_samples(), 1);
+}
+
+#[test]
 fn a_drop_that_no_master_has_sealed_is_refused() {
     let (mut job, record) = launched_without_its_drop();
     assert!(matches!(show(&mut job, &JobRecord { seal: None, ..record }), Order::Refused(_)));

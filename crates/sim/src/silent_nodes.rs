@@ -62,6 +62,22 @@ pub fn wait_after(
     Ok(world.now - lost_at)
 }
 
+/// A quarter of a coded job's workers, senders and relays stand still for 15 s in its sixth step. Returns the bytes of
+/// packets of each of twenty steps.
+pub fn steps_around_a_pause(seed: u64) -> Result<Vec<u64>, String> {
+    let mut world = World::new(job(Loss::Senders, Transport::Relays, seed), seed, Trace::default());
+    world.launcher.borrow_mut().restless = false;
+    ensure!(
+        world.run_until(world.now + 4 * A_WHILE, |it| it.releases() == 6)?,
+        "script: the job has not begun"
+    );
+    let Scenario { senders, relays, .. } = world.scenario;
+    let nodes = (0..senders / 4).map(Host::Sender).chain((0..relays / 4).map(Host::Relay));
+    nodes.chain((0..WORKERS / 4).map(Host::Worker)).for_each(|node| world.pause(node, world.now + A_WHILE));
+    ensure!(world.run_until(world.now + 8 * A_WHILE, |it| it.releases() > 20)?, "stuck: no epoch follows");
+    Ok(world.judge.link.payload_by_release.windows(2).map(|pair| pair[1] - pair[0]).collect())
+}
+
 fn job(loss: Loss, transport: Transport, seed: u64) -> Scenario {
     let random = &mut Random::new(seed, "silent nodes");
     let mut scenario =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshuffle_sim::silent_nodes::{Loss, Transport, wait_after};
+use reshuffle_sim::silent_nodes::{Loss, Transport, steps_around_a_pause, wait_after};
 
 fn check(loss: Loss, transports: &[Transport]) {
     let cases = transports.iter().flat_map(|&it| [(it, true), (it, false)]);
@@ -35,4 +35,13 @@ fn the_waits_for_masters_senders_and_relays_do_not_add_up() {
     for has_etcd in [false, true] {
         check(Loss::Both { has_etcd }, &ALL);
     }
+}
+
+/// A ring lasts for four epochs, and is laid in the two before.
+#[test]
+fn a_pause_costs_bytes_only_until_its_rings_have_ended() {
+    let steps = steps_around_a_pause(0).unwrap();
+    let most = steps[..5].iter().max().unwrap();
+    println!("{steps:?}");
+    assert!(steps[5] > 2 * most && steps[12..].iter().all(|bytes| bytes <= most), "{steps:?}");
 }

@@ -511,7 +511,7 @@ pub enum Order {
     /// One line with the cause and the remedy. A node that is refused exits.
     Refused(String),
     /// The first order to every node. Only a ballot may come before it. Senders get it again when the settings change,
-    /// and relays when their [numbering](crate::numbering) does.
+    /// and relays when their [numbering](crate::numbering) does. Only a sender's lists the drops.
     Welcome { job: Option<JobName>, run: RunId, spec: Box<JobSpec>, link: LinkSettings },
     /// To workers and senders: the relays to connect to. Where none runs it lists the senders, to workers.
     Relays(Vec<RelayAddress>),

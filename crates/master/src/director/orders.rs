@@ -42,9 +42,15 @@ impl Director {
                 _ => {}
             }
         }
+        let mut brief = None;
         for link in links {
             let founded = self.job.as_ref().expect("only a job that has a record is directed");
-            let (job, run, spec) = (founded.name.clone(), founded.run, Box::new((*founded.spec).clone()));
+            // The drops may take megabytes. Workers have them in the record, and relays need none.
+            let spec = match self.nodes.get(&link).and_then(|node| node.kind.report()) {
+                Some(_) => &*founded.spec,
+                None => brief.get_or_insert_with(|| founded.spec.as_of(0).into_owned()),
+            };
+            let (job, run, spec) = (founded.name.clone(), founded.run, Box::new(spec.clone()));
             self.order(link, Order::Welcome { job, run, spec, link: self.log.link.clone() }, out);
         }
     }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use reshuffle_agreement::Refused;
 use reshuffle_node::LinkId;
-use reshuffle_plan::Epoch;
+use reshuffle_plan::{Epoch, JobSpec};
 use reshuffle_wire::{
     ballot::{FromHolder, ToHolder},
     control::{Goal, GoalProgress, Order, Release, RoleInfo, ToMaster, WorkerInfo, WorkerReport},
@@ -33,6 +33,8 @@ pub struct Worker {
     /// The worker reports, but no save succeeds, so it neither promises nor accepts.
     pub has_failing_disk: bool,
     pub asking: Option<Epoch>,
+    /// From the last welcome.
+    pub welcomed_with: Option<JobSpec>,
     /// From the last directive.
     pub told: Option<Decisions>,
     /// The number in the last `RecordIsLatest`.
@@ -146,6 +148,7 @@ impl Worker {
                         ..Default::default()
                     });
                 }
+                Order::Welcome { spec, .. } => self.welcomed_with = Some((**spec).clone()),
                 &Order::RecordIsLatest { number } => self.confirmed_check = number,
                 &Order::Ping { number } => answers.push(ToMaster::Pong { number }),
                 Order::Refused(_) | Order::WrongJob(_) => self.turned_away = Some(order.clone()),
