@@ -60,6 +60,7 @@ fn a_shown_drop_is_confirmed_only_once_it_is_committed() {
 #[test]
 fn a_master_that_restarts_welcomes_workers_without_the_drops_that_their_records_have() {
     let (mut job, record) = launched_without_its_drop();
+    show(&mut job, &record);
     assert_eq!(show(&mut job, &record), Order::Alive);
     job.restart_master(0);
     job.workers[0].welcomed_with = None;
