@@ -314,6 +314,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Followers stayed with a master whose name had moved](masters/a-moved-address.md)
 - [A restarted node stayed with another job's master](masters/a-node-stayed-with-another-job.md)
 - [Silent masters were called in turn](masters/silent-masters-were-called-in-turn.md)
+- [Welcomes carried the drops](masters/welcomes-carried-the-drops.md)
+- [Automatic additions were an operator's](masters/automatic-additions-were-an-operators.md)
+- [A former leader stayed blocked](masters/a-former-leader-stayed-blocked.md)
 - [A standby that had guessed at its job began another](masters/a-standby-began-another-job.md)
 - [A replacement master exited on a changed file](masters/a-replacement-and-a-changed-file.md)
 - [A node clung to a manifest or a scheme that was not its job's](masters/a-manifest-of-another-day.md)
@@ -536,6 +539,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [Patience with reads never lapsed](transports/patience-with-reads-never-lapsed.md)
 - [A sender whose bursts waited was taken for dead](transports/a-waiting-sender-was-taken-for-dead.md)
 - [An early start that lacked only its repeats cost another pass](transports/an-early-start-that-lacked-only-its-repeats.md)
 - [Many reads of repeats took the link](transports/many-reads-of-repeats-took-the-link.md)

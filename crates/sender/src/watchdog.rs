@@ -37,6 +37,8 @@ pub struct ReadWatchdog {
     /// The patience doubles whenever a hang ends by itself. Two very slow senders would otherwise lose their work
     /// to each other for ever.
     patience: Duration,
+    /// When reads last stood still for the first patience. The longer one lapses if they have not since.
+    stood_still_at: Time,
     reads_made: u64,
     /// Since when reads have been under way, and none has ended.
     waiting_since: Option<Time>,
@@ -45,7 +47,14 @@ pub struct ReadWatchdog {
 
 impl ReadWatchdog {
     pub fn new(subject: &'static str) -> Self {
-        Self { subject, patience: FIRST_PATIENCE, reads_made: 0, waiting_since: None, hangs: false }
+        Self {
+            subject,
+            patience: FIRST_PATIENCE,
+            stood_still_at: Time::ZERO,
+            reads_made: 0,
+            waiting_since: None,
+            hangs: false,
+        }
     }
 
     /// Takes a number that changes when reads end. It is absent while none is under way.
@@ -53,6 +62,11 @@ impl ReadWatchdog {
         let since = self.waiting_since.filter(|_| reads_made == Some(self.reads_made));
         self.waiting_since = reads_made.map(|_| since.unwrap_or(now));
         self.reads_made = reads_made.unwrap_or(self.reads_made);
+        if self.waiting_since.is_some_and(|since| now >= since + FIRST_PATIENCE) {
+            self.stood_still_at = now;
+        } else if now >= self.stood_still_at + MOST_PATIENCE {
+            self.patience = FIRST_PATIENCE;
+        }
         let hangs = self.waiting_since.is_some_and(|since| now >= since + self.patience);
         match (std::mem::replace(&mut self.hangs, hangs), hangs) {
             (false, true) => {
@@ -75,5 +89,25 @@ impl ReadWatchdog {
         let (subject, seconds) = (self.subject, self.patience.as_secs());
         self.hangs
             .then(|| format!("no read of the {subject} has ended for over {seconds} s; check its storage"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_patience_that_hangs_have_won_lapses() {
+        let (mut watchdog, mut now) = (ReadWatchdog::new("corpus"), Time::ZERO);
+        let mut seconds_to_a_hang_after = |rest_s| {
+            watchdog.watch(now, None);
+            now += Duration::from_secs(rest_s);
+            (0..).find(|_| {
+                now += ms(1000);
+                watchdog.watch(now, Some(0));
+                watchdog.hangs()
+            })
+        };
+        assert_eq!([0, 0, 0, 600].map(&mut seconds_to_a_hang_after), [30, 60, 120, 30].map(Some));
     }
 }
