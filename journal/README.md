@@ -10,6 +10,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [On real machines: throughput, and faults under load](on-real-machines.md): throughput and faults on 41 machines
 - [At the reference job's rate](at-the-full-rate.md): 30 workers at 330 MB/s each, and the pauses and the dealing that left the link idle
 - [The main job, with slow machines](the-main-job-with-slow-machines.md): the period on one machine and on many, after the four changes that those runs asked for
+- [A pause and a lost rack](a-pause-and-a-lost-rack.md): 128 machines, before and after verdicts were made to lapse
 - [Running on](running-on.md): the next stream begins while slow workers still take in the last
 - [Where the time goes](where-the-time-goes.md): 240 machines against their hardware's limit, and the tails that this showed
 - [Two billion samples on 1,000 workers](two-billion-samples.md): a whole job, checked by checksums
