@@ -35,4 +35,7 @@ Eight workers had slices of 200 MB, in samples of about 1 MB. These are the seco
 | equal | 0.822, 0.795, 0.809 | 0.693, 0.700, 0.741 | 0.87 |
 | uneven | 0.928, 1.013, 0.982 | **1.277, 1.365, 1.305** | **1.33** |
 
-So the step back is real, and about 0.3 s at this size. A file that never had to shrink would have to stay under all later budgets. With 200 samples a slice and a sigma of 0.5, that is about a sixth of a slice less than now (computed), all of it earlier copies.
+So the step back is real, and about 0.3 s at this size. A job's first plan reserves the whole budget, so the slack begins only with each worker's first shrink. Early jumps meet most of those.
+
+The design to try next keeps the file short of the budget from the first plan on, by three standard deviations of a slice's weight and an eighth of a slice at most. With 200 samples a slice and a sigma of 0.5, a plan would then shrink a file
+under once in a hundred, where an early one now does a third of the time (computed). It costs such jobs a ninth of their earlier copies. The first plan would have to know the transport, and the spread of the sizes. It was not built.

@@ -518,6 +518,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A voucher of another job passed wrong bytes](workers/a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](workers/a-wiped-worker-could-not-see-its-trainers.md)
 - [Long keys brought a needless repack](workers/long-keys-brought-a-needless-repack.md)
+- [A file with no spare stayed short of its slice](workers/a-file-stayed-short-of-its-slice.md): a hang after a wipe
 - [Long keys took the spare of short rows](workers/long-keys-took-the-spare.md)
 - [Rounds that fitted neither the disk nor the reads](workers/rounds-that-did-not-fit.md)
 - [After any drop, a restart threw the next epoch away](workers/an-old-drop-cost-what-had-come-ahead.md)

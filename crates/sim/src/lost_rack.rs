@@ -18,7 +18,7 @@ use crate::{
 };
 
 const SAMPLE_BYTES: u64 = 100;
-/// Each worker copies from about two thirds as many owners as its slice has samples, or else from most.
+/// In smaller jobs a slice has a sample for each worker, and comes from about two thirds of them.
 const MOST_SLICE_SAMPLES: usize = 256;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(300);

@@ -23,7 +23,7 @@ fn the_waits_for_owners_senders_and_the_leader_do_not_add_up() {
 }
 
 #[test]
-#[ignore = "takes many minutes"]
+#[ignore = "takes half an hour and 10 GB"]
 fn the_wait_does_not_grow_with_the_job() {
     for workers in [64, 256, 1000] {
         for has_the_leader in [false, true] {

@@ -22,7 +22,9 @@ Simulated seconds from the loss of a quarter of the workers and of 16 senders, a
 | 64 | 12.2, 8.2 | 8.4, 5.1 | 13.1, 12.3 | 11.6, 9.2 |
 | 96 | 17.1, 10.4 | 8.4, 5.2 | 18.1, 14.1 | 12.5, 9.6 |
 | 256 | 32.2, 19.4 | 8.4, 5.3 | | 12.4, 9.6 |
-| 1,000 | | 8.4, 5.3 | | |
+| 1,000 | | 8.4, 5.3 | | 12.4, 9.7 |
+
+Empty cells were not run. With 1,000 workers a slice has 256 samples, so each worker copies from a fifth of the others.
 
 **What it cost.** Two short messages to each worker whenever one falls silent and returns. An owner that has lost only its master, for over 8 s, may be given up untried if more than four are listed.
 Owners that the master hears and a worker cannot reach are still found one after the other.

@@ -53,9 +53,9 @@ pub struct Reservation {
     overdraft_bytes: u64,
     /// The part of the file that side information leaves free. It is set once a plan.
     headroom_bytes: u64,
-    /// Whether the last of the budget would only hold older copies for peers. With uneven sizes the budget rises and falls a
+    /// Whether the last of a roomy budget would only hold older copies for peers. With uneven sizes the budget rises and falls a
     /// little from epoch to epoch. A file that followed it would have to move samples just as trainers wait for their slice.
-    has_room_to_spare: bool,
+    may_stay_short: bool,
     /// What the last room check asked for, as (needed, wanted). Asking for no more before the next would be futile.
     asked_for: (u64, u64),
     /// A write or a sync has found the disk full since the last room check. A quota shows in no other way.
@@ -105,7 +105,7 @@ impl Reservation {
             for_index_bytes: 0,
             overdraft_bytes: 0,
             headroom_bytes: 0,
-            has_room_to_spare: false,
+            may_stay_short: false,
             asked_for: (0, 0),
             was_refused: false,
             index_growth: IndexGrowth::Allowed,
@@ -120,7 +120,7 @@ impl Reservation {
 
     /// No repack can come before trainers get a slice that they `read_as_it_comes`.
     pub(super) fn begin_plan(&mut self, policy: &mut Policy, read_as_it_comes: bool, stream: Stream) {
-        self.has_room_to_spare = stream == Stream::Exchange && !read_as_it_comes && policy.is_roomy();
+        self.may_stay_short = stream == Stream::Exchange && !read_as_it_comes;
         (self.phase, self.ceiling_bytes, self.asked_for) = (Phase::Shrinking, None, (0, 0));
         self.headroom_bytes = headroom_bytes(&policy.store);
         self.repacking = if read_as_it_comes { Repacking::Over } else { Repacking::NotYet };
@@ -331,10 +331,11 @@ impl Reservation {
         (needed, self.side_information_limit(policy).clamp(needed, most))
     }
 
-    /// The budget, or a little less where [the file need not follow that](Self::has_room_to_spare).
-    fn longest_bytes(&self, Policy { plan, store, .. }: &Policy) -> u64 {
+    /// The budget, or a little less where [the file need not follow that](Self::may_stay_short).
+    fn longest_bytes(&self, policy @ Policy { plan, store, .. }: &Policy) -> u64 {
         let (budget, useful, file) = (plan.budget_bytes(), plan.most_useful_bytes(), store.capacity_bytes());
-        let slack = if self.has_room_to_spare { plan.slice_bytes() / SLACK_DIVISOR } else { 0 };
+        let slack =
+            if self.may_stay_short && policy.is_roomy() { plan.slice_bytes() / SLACK_DIVISOR } else { 0 };
         match budget.checked_sub(file) {
             None => useful.min(budget.saturating_sub(slack)),
             Some(growth) if growth < 2 * slack && budget < useful => file,

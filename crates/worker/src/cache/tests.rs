@@ -755,3 +755,18 @@ fn a_sample_that_comes_in_parts_is_not_read_again() {
     rig.run_only(|task| !is_check(task));
     assert!(rig.cache.is_ready());
 }
+
+/// Beside an empty slice, as the rest of an epoch may be, no spare at all is one and a half slices.
+#[test]
+fn a_file_with_no_spare_grows_for_what_trainers_pin_though_its_plan_began_with_nothing_to_hold() {
+    let mut rig = Rig::new(MemoryDisk::new(), 32, 1000);
+    rig.follow_within(Share { stream: Stream::Exchange, ..Share::NONE }, Budget::SlicePlus(0), &[]);
+    for sample in 0..20 {
+        rig.cache.policy.pin(SampleId(sample));
+        for _ in 0..2 {
+            rig.deliver(sample, 0);
+            rig.wait(1);
+        }
+    }
+    assert_eq!(rig.held(), Vec::from_iter(0..20));
+}
