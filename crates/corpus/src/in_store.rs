@@ -35,6 +35,14 @@ pub struct SamplesInFiles {
 }
 
 impl SamplesInFiles {
+    /// What so many of a file's bytes have, if its samples are even.
+    fn part(self, bytes: u64, of: u64) -> Self {
+        let part = |all: u64| {
+            (u128::from(all) * u128::from(bytes)).checked_div(of.into()).map_or(all, |it| it as u64)
+        };
+        Self { samples: part(self.samples), file_bytes: part(self.file_bytes) }
+    }
+
     fn add(&mut self, other: Self) {
         (self.samples, self.file_bytes) = (self.samples + other.samples, self.file_bytes + other.file_bytes);
     }
@@ -88,22 +96,30 @@ impl Unmirrored {
         (own, senders): (usize, usize),
     ) -> Self {
         let (mut all, mut room) = (Self::default(), manifest.is_too_sparse_for_mirrors().then_some(0));
-        let mut sources = sources_in_a_store(location, manifest.whole(), staging);
-        sources.retain(|(manifest, ..)| manifest.sizes().all_bytes() >= LEAST_MIRRORED_BYTES);
-        sources.iter().for_each(|(.., folder)| folder.note_in_use());
-        for (manifest, files, folder) in &sources {
-            let (deal, room) =
-                (Deal::of_indexed(files, senders), room.get_or_insert_with(|| folder.room_for_mirrors()));
-            let is_missing = |it: &InPlace| {
-                deal.holder(&it.file.path, |_| true) == Some(own) && !folder.mirror_of(&it.file).exists()
-            };
-            for InPlace { file, contents, .. } in in_place(manifest, files).into_iter().filter(is_missing) {
-                if FileKind::of(&file.path, files.selection.format) == FileKind::Whole {
-                    all.loose.add(contents);
-                } else if let Some(left) = room.checked_sub(contents.file_bytes) {
-                    *room = left;
-                } else {
-                    all.in_shards.add(contents);
+        let (mut loads, mut deals) = (vec![0; senders], Vec::new());
+        for (source, part) in sources_of(location, manifest.whole()) {
+            let Origin::Files(files) = part.origin() else { continue };
+            let deal = Deal::of_indexed(files, &loads);
+            loads = deal.loads().into();
+            deals.extend(matches!(source, Location::Objects(_)).then_some(deal));
+        }
+        let mut sources =
+            Vec::from_iter(sources_in_a_store(location, manifest.whole(), staging).into_iter().zip(deals));
+        sources.retain(|((manifest, ..), _)| manifest.sizes().all_bytes() >= LEAST_MIRRORED_BYTES);
+        sources.iter().for_each(|((.., folder), _)| folder.note_in_use());
+        for ((manifest, files, folder), deal) in &sources {
+            let room = room.get_or_insert_with(|| folder.room_for_mirrors());
+            for InPlace { file, contents, .. } in in_place(manifest, files) {
+                let own = deal.stripes_of(&file).into_iter().filter(|it| it.holder == own).map(|it| it.bytes);
+                for bytes in own.filter(|it| !folder.has_mirror(&file, it)) {
+                    let contents = contents.part(bytes.end - bytes.start, file.stamp.bytes);
+                    if FileKind::of(&file.path, files.selection.format) == FileKind::Whole {
+                        all.loose.add(contents);
+                    } else if let Some(left) = room.checked_sub(contents.file_bytes) {
+                        *room = left;
+                    } else {
+                        all.in_shards.add(contents);
+                    }
                 }
             }
         }
@@ -116,6 +132,21 @@ impl Manifest {
     pub fn is_too_sparse_for_mirrors(&self) -> bool {
         let left_out_bytes = self.whole().sizes().all_bytes().saturating_sub(self.sizes().all_bytes());
         left_out_bytes / self.sizes().all_samples().max(1) > STORE_GAP_BYTES
+    }
+}
+
+/// Each source and its manifest, in the order in which they are dealt.
+pub(crate) fn sources_of<'a>(
+    location: &'a Location,
+    manifest: &'a Manifest,
+) -> Vec<(&'a Location, &'a Manifest)> {
+    match location {
+        Location::Mixture(sources) => with_manifests(sources, manifest)
+            .into_iter()
+            .flatten()
+            .map(|(it, part)| (&it.location, part))
+            .collect(),
+        _ => vec![(location, manifest)],
     }
 }
 

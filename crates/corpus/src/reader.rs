@@ -3,6 +3,7 @@
 mod shards;
 
 use std::{
+    borrow::Cow,
     cell::OnceCell,
     fs,
     num::NonZero,
@@ -15,6 +16,7 @@ use std::{
 
 use reshuffle_plan::{Label, SampleId};
 use reshuffle_samples::{Corpus, ReadError, Reads, RemoteCorpus, SampleReader, ShardedCorpus};
+use rustc_hash::FxHashSet;
 
 use crate::{
     Change, CorpusError, Manifest, Synthetic,
@@ -24,6 +26,7 @@ use crate::{
     manifest::{Entry, Files, StagedFile},
     open_files::{OpenFiles, UnsharedFile, prefetch},
     progress::ProgressMeter,
+    sharing::Deal,
     source::{self, File, Patience, Source, Stamp, Storage},
     staging::{Aside, LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, is_zeros, restore},
 };
@@ -33,15 +36,23 @@ pub fn local_concurrency() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get).clamp(4, 32)
 }
 
+/// Tells the copy of a file, or of its stripe that begins at `start`, from all others. No path has a zero in it.
+pub fn copy_key(path: &[u8], start: u64) -> Cow<'_, [u8]> {
+    if start == 0 { path.into() } else { [path, &[0], &start.to_le_bytes()].concat().into() }
+}
+
 pub struct FileCorpus {
     source: Box<dyn Source>,
     manifest: Manifest,
     files: Files,
+    deal: Deal,
     staging: StagingFolder,
     aside: Aside,
     /// Readers that miss a staged copy take turns, so that it is made once.
     restaging: Mutex<()>,
     open_files: OpenFiles,
+    /// The copies that are damaged and could not be deleted.
+    bad_copies: Mutex<FxHashSet<PathBuf>>,
     /// A source that waits out a store's outages, so that a mirror goes on from where it stopped.
     patient_source: OnceLock<Option<Box<dyn Source>>>,
 }
@@ -51,6 +62,8 @@ pub struct FileSample<'a> {
     sample: SampleId,
     file: File,
     range: Range<u64>,
+    /// The bytes of the file that the copy in question has, if the file is cut. A sample may lie in several stripes.
+    stripe: Option<Range<u64>>,
     original_size: u64,
     /// The version of the file as it was indexed. Any other will do, if the hash is right.
     version: Vec<u8>,
@@ -59,14 +72,31 @@ pub struct FileSample<'a> {
 }
 
 impl FileCorpus {
-    pub fn new(source: Box<dyn Source>, manifest: Manifest, files: Files, staging: &Path) -> Self {
+    pub fn new(
+        source: Box<dyn Source>,
+        manifest: Manifest,
+        files: Files,
+        deal: Deal,
+        staging: &Path,
+    ) -> Self {
         let (staging, open_files) = (StagingFolder::new(staging), OpenFiles::new());
         if source.remote().is_some() {
             staging.note_in_use();
             staging.free_abandoned_room();
         }
-        let (aside, restaging, patient_source) = Default::default();
-        Self { source, files, staging, aside, restaging, open_files, manifest, patient_source }
+        let (aside, restaging, bad_copies, patient_source) = Default::default();
+        Self {
+            source,
+            files,
+            deal,
+            staging,
+            aside,
+            restaging,
+            bad_copies,
+            open_files,
+            manifest,
+            patient_source,
+        }
     }
 
     fn patient_source(&self) -> &dyn Source {
@@ -79,11 +109,18 @@ impl FileCorpus {
 
     /// A sample's label, and where it lies. The path comes from the manifest, which has checked it.
     pub fn find(&self, sample: SampleId) -> Result<(Label, FileSample<'_>), CorpusError> {
+        self.find_at(sample, 0)
+    }
+
+    /// Likewise, with the copy that has the byte at this offset in the sample.
+    pub fn find_at(&self, sample: SampleId, offset: u64) -> Result<(Label, FileSample<'_>), CorpusError> {
         let Entry { size, hash, key, place, uncompressed_size, .. } = self.manifest.entry(sample)?;
         let place = place.ok_or_else(|| self.manifest.damaged_at(sample))?;
         let file =
             File { path: key[..place.path_bytes].into(), stamp: Stamp::of_any_version(place.stamp.bytes) };
         let range = place.offset..place.offset + size;
+        let stripe =
+            self.deal.stripe_at(&file.path, range.start.saturating_add(offset)).map(|it| it.1.bytes.clone());
         Ok((
             Label { sample, size, hash, key },
             FileSample {
@@ -91,6 +128,7 @@ impl FileCorpus {
                 sample,
                 file,
                 range,
+                stripe,
                 original_size: uncompressed_size.unwrap_or(size),
                 version: place.stamp.version,
                 own_file: OnceCell::new(),
@@ -119,8 +157,8 @@ impl FileCorpus {
         read().map_err(|cause| CorpusError::reading(&path, cause))
     }
 
-    pub fn files(&self) -> &Files {
-        &self.files
+    pub fn deal(&self) -> &Deal {
+        &self.deal
     }
 
     pub fn bytes(&self) -> u64 {
@@ -141,36 +179,64 @@ impl FileCorpus {
         has_samples.filter(|file| self.files.staged_file(&file.path).is_none())
     }
 
-    /// `file` is as it was indexed.
-    pub fn mirror_if_missing(&self, file: &File, meter: &ProgressMeter) -> Result<(), CorpusError> {
-        if self.staging.mirror_of(file).exists() { Ok(()) } else { self.mirror(file, meter) }
+    /// `file` is as it was indexed, and `bytes` are one of its stripes.
+    pub fn mirror_if_missing(
+        &self,
+        file: &File,
+        bytes: Range<u64>,
+        meter: &ProgressMeter,
+    ) -> Result<(), CorpusError> {
+        if self.staging.has_mirror(file, &bytes) { Ok(()) } else { self.mirror(file, bytes, meter) }
     }
 
     /// A mirror is made only while mirrors have room.
-    fn mirror(&self, file: &File, meter: &ProgressMeter) -> Result<(), CorpusError> {
+    fn mirror(&self, file: &File, bytes: Range<u64>, meter: &ProgressMeter) -> Result<(), CorpusError> {
         let locked = self.staging.lock_shared(self.source.location())?;
-        download_mirror(Input::new(self.patient_source(), file, meter), &locked)?;
-        self.take_up(&file.path, &self.staging.mirror_of(file))
+        download_mirror(Input::new(self.patient_source(), file, meter), bytes.clone(), &locked)?;
+        self.take_up(&file.path, bytes.start, &self.staging.stripe_of(file, &bytes))
     }
 
-    /// Reads the file at `path` from the `copy` that has just been made.
-    fn take_up(&self, path: &[u8], copy: &Path) -> Result<(), CorpusError> {
-        self.open_files.forget(path);
+    /// Reads the file at `path`, or its stripe at `start`, from the `copy` that has just been made.
+    fn take_up(&self, path: &[u8], start: u64, copy: &Path) -> Result<(), CorpusError> {
+        self.bad_copies.lock().unwrap().remove(copy);
+        self.open_files.forget(&copy_key(path, start));
         self.aside.erase_dropped(path, copy)
     }
 
-    /// The paths of the shards of which the staging folder has a copy.
-    pub fn files_with_copies(&self) -> impl Iterator<Item = &[u8]> {
+    fn open_copy(&self, path: &Path) -> Option<fs::File> {
+        fs::File::open(path).ok().filter(|_| !self.bad_copies.lock().unwrap().contains(path))
+    }
+
+    fn discard(&self, copy: PathBuf) {
+        if fs::remove_file(&copy).is_err() && copy.exists() {
+            tracing::warn!(
+                "{} is damaged and cannot be deleted, so it is not used; check that disk",
+                shown(&copy)
+            );
+            self.bad_copies.lock().unwrap().insert(copy);
+        }
+    }
+
+    /// The path of each shard of which the staging folder has a copy, with the start of each stripe that it has.
+    pub fn files_with_copies(&self) -> impl Iterator<Item = (&[u8], u64)> {
         let staged = self.files.staged.iter().filter(|it| it.copy.bytes > 0 && self.staging.holds(&it.copy));
-        let is_mirrored = |file: &&File| self.is_worth_mirrors() && self.staging.mirror_of(file).exists();
-        let mirrored = self.files.tallies.iter().map(|(file, _)| file).filter(is_mirrored);
-        staged.map(|it| &it.file).chain(mirrored).map(|file| &file.path[..])
+        let in_place = self.files.tallies.iter().filter(|_| self.is_worth_mirrors());
+        let mirrored = in_place.flat_map(|(file, _)| {
+            let stripes = self.deal.stripes_of(file).into_iter();
+            stripes
+                .filter(|it| self.staging.has_mirror(file, &it.bytes))
+                .map(|it| (&file.path[..], it.bytes.start))
+        });
+        staged.map(|it| (&it.file.path[..], 0)).chain(mirrored)
     }
 
     /// Whether the staging folder has a copy of each file that could have one. Only some hundred mirrors are looked for.
     pub fn needs_no_other_copies(&self) -> bool {
-        let has_copy =
-            |id| self.find(SampleId(id)).is_ok_and(|(_, it)| it.is_staged() || it.mirror().exists());
+        let has_copy = |id| {
+            self.find(SampleId(id)).is_ok_and(|(_, it)| {
+                it.is_staged() || self.staging.has_mirror(&it.as_indexed(), &it.copied_bytes())
+            })
+        };
         self.files.staged.iter().all(|staged| self.staging.holds(&staged.copy))
             && (!self.may_have_mirrors() || evenly_spaced(self.manifest.sizes().samples()).all(has_copy))
     }
@@ -198,7 +264,37 @@ impl FileSample<'_> {
     }
 
     fn mirror(&self) -> PathBuf {
-        self.corpus.staging.mirror_of(&self.as_indexed())
+        self.corpus.staging.stripe_of(&self.as_indexed(), &self.copied_bytes())
+    }
+
+    /// The mirror of the whole file, which serves for any of its stripes. It is left from another number of senders.
+    fn whole_mirror(&self) -> Option<PathBuf> {
+        self.stripe.as_ref().map(|_| self.corpus.staging.mirror_of(&self.as_indexed()))
+    }
+
+    /// The bytes of the file that its copy has.
+    pub fn copied_bytes(&self) -> Range<u64> {
+        self.stripe.clone().unwrap_or(0..self.file.stamp.bytes)
+    }
+
+    pub fn copy_key(&self) -> Cow<'_, [u8]> {
+        copy_key(self.path(), self.copied_bytes().start)
+    }
+
+    /// The bytes of the sample that its copy has.
+    pub fn part_in_the_copy(&self) -> Range<u64> {
+        let Some(stripe) = &self.stripe else { return 0..self.bytes() };
+        let within = |at: u64| at.saturating_sub(self.range.start).min(self.bytes());
+        within(stripe.start)..within(stripe.end)
+    }
+
+    fn copy_has(&self, offset: u64, bytes: usize) -> bool {
+        let part = self.part_in_the_copy();
+        part.start <= offset && offset.checked_add(bytes as u64).is_some_and(|end| end <= part.end)
+    }
+
+    pub fn deal(&self) -> &Deal {
+        &self.corpus.deal
     }
 
     pub fn path(&self) -> &[u8] {
@@ -216,10 +312,6 @@ impl FileSample<'_> {
 
     pub fn bytes(&self) -> u64 {
         self.range.end - self.range.start
-    }
-
-    pub fn file_bytes(&self) -> u64 {
-        self.file.stamp.bytes
     }
 
     pub fn is_whole_file(&self) -> bool {
@@ -257,11 +349,11 @@ impl FileSample<'_> {
         if into.is_empty() {
             return true;
         }
-        let Some(file) = self.check_range(offset, into.len()).ok().and_then(|()| self.copy()) else {
+        let Some(file) = self.copy_has(offset, into.len()).then(|| self.copy()).flatten() else {
             return false;
         };
         let outcome = file.read_exact_at(into, self.range.start + offset);
-        outcome.inspect_err(|_| self.corpus.open_files.forget(&self.file.path)).is_ok()
+        outcome.inspect_err(|_| self.corpus.open_files.forget(&self.copy_key())).is_ok()
             && self.undo_erasure(offset, into).is_ok()
     }
 
@@ -292,7 +384,9 @@ impl FileSample<'_> {
         let may_have_a_copy = self.is_staged() || self.corpus.is_in_a_store();
         let Some(copy) = may_have_a_copy.then(|| self.open_on_disk(true)).flatten() else { return false };
         let zeros = |offset, into: &mut [u8]| {
-            copy.read_exact_at(into, self.range.start + offset).is_ok() && is_zeros(into)
+            // What lies beyond a stripe's end is another copy's.
+            let length = self.part_in_the_copy().end.saturating_sub(offset).min(into.len() as u64) as usize;
+            copy.read_exact_at(&mut into[..length], self.range.start + offset).is_ok() && is_zeros(into)
         };
         let is_wrong = |hash| self.corpus.manifest.label(self.sample).is_ok_and(|label| label.hash != hash);
         self.corpus.staging.is_kept_erased() && self.hash_by(zeros).is_some_and(is_wrong)
@@ -300,16 +394,18 @@ impl FileSample<'_> {
 
     pub fn make_copy(&self, meter: &ProgressMeter) -> Result<(), CorpusError> {
         let FileCorpus { source, files, staging, .. } = self.corpus;
-        let Some(staged) = self.staged() else { return self.corpus.mirror(&self.as_indexed(), meter) };
+        let Some(staged) = self.staged() else {
+            return self.corpus.mirror(&self.as_indexed(), self.copied_bytes(), meter);
+        };
         let locked = staging.lock_shared(source.location())?;
         restore(&**source, files, vec![staged], &locked, meter)?;
-        self.corpus.take_up(self.path(), &self.copy_path())
+        self.corpus.take_up(self.path(), 0, &self.copy_path())
     }
 
     pub fn delete_copy(&self) {
-        _ = fs::remove_file(self.copy_path());
+        [self.copy_path()].into_iter().chain(self.whole_mirror()).for_each(|it| self.corpus.discard(it));
         self.corpus.aside.forget(self.path());
-        self.corpus.open_files.forget(&self.file.path);
+        self.corpus.open_files.forget(&self.copy_key());
     }
 
     /// The hash of the whole sample as `read` gives it, unless that fails.
@@ -335,15 +431,20 @@ impl FileSample<'_> {
     fn open_on_disk(&self, may_be_mirrored: bool) -> Option<Arc<fs::File>> {
         let FileCorpus { source, files, staging, open_files, .. } = self.corpus;
         let open = || match files.staged_file(&self.file.path) {
-            Some(staged) => fs::File::open(staging.path_of(&staged.copy)).ok(),
-            None if may_be_mirrored => fs::File::open(self.mirror()).ok(),
+            Some(staged) => self.corpus.open_copy(&staging.path_of(&staged.copy)),
+            None if may_be_mirrored => {
+                self.corpus.open_copy(&self.mirror()).or_else(|| self.corpus.open_copy(&self.whole_mirror()?))
+            }
             None => source.open(&self.file),
         };
         // A copy that is missing now may be there at the next read.
         if self.is_whole_file() && !(may_be_mirrored && self.is_staged()) {
             return Some(self.own_file.get_or_init(|| open_files.open_unshared(open)).as_ref()?.file.clone());
         }
-        open_files.get_or_open(&self.file.path, open)
+        open_files.get_or_open(
+            &copy_key(self.path(), if may_be_mirrored { self.copied_bytes().start } else { 0 }),
+            open,
+        )
     }
 
     /// This read mends a staged copy, and says what is wrong with any other file.
@@ -362,7 +463,11 @@ impl FileSample<'_> {
 impl SampleReader for FileSample<'_> {
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), ReadError> {
         self.check_range(offset, into.len())?;
-        if self.on_disk().is_some_and(|file| file.read_exact_at(into, self.range.start + offset).is_ok()) {
+        // The open file may be a stripe's mirror.
+        let is_on_disk = self.stripe.is_none() || !self.corpus.is_in_a_store();
+        if is_on_disk
+            && self.on_disk().is_some_and(|file| file.read_exact_at(into, self.range.start + offset).is_ok())
+        {
             return Ok(self.undo_erasure(offset, into)?);
         }
         self.corpus.open_files.forget(&self.file.path);
@@ -425,7 +530,7 @@ impl Corpus for FileCorpus {
             return self.source.changed(path, Change::Modified).into();
         };
         let copy = self.staging.path_of(&staged.copy);
-        _ = fs::remove_file(&copy);
+        self.discard(copy.clone());
         self.aside.forget(path);
         let problem = format!("is damaged, and is being staged again from {}", self.source.name(path));
         CorpusError::unusable(shown(&copy), problem, "check that disk if this happens often").into()

@@ -39,9 +39,17 @@ pub fn stage(
         {
             location.refuse_path_inside("the staging folder", folder)?;
         }
+        let mut later = sharing.cloned();
         return with_manifests(sources, manifest)?.try_for_each(|(source, part)| {
             let folder = staging_of(source, &part.selection(), folder);
-            stage(sharing, &source.location, part, &folder, patience, progress)
+            stage(
+                Sharing::next_for(&mut later, part).as_ref(),
+                &source.location,
+                part,
+                &folder,
+                patience,
+                progress,
+            )
         });
     }
     if manifest.is_all_dropped() {
@@ -58,7 +66,7 @@ pub fn stage(
     };
     let (folder, meter) = (StagingFolder::new(folder), ProgressMeter::new(&progress));
     folder.close();
-    let share = sharing.map(|sharing| (sharing, Deal::of_indexed(files, sharing.sender_count())));
+    let share = sharing.map(|sharing| (sharing, Deal::of_indexed(files, sharing.loads())));
     let is_own =
         |it: &&StagedFile| share.as_ref().is_none_or(|(sharing, deal)| sharing.is_own(deal, &it.file.path));
     let needed = || files.staged.iter().filter(is_own).filter(|staged| !manifest.is_spent(&staged.file.path));
@@ -143,7 +151,9 @@ pub fn open_among(
     match (storage, manifest.origin()) {
         (Storage::Files(source), Origin::Files(files)) => {
             let files = files.clone();
-            let corpus = Arc::new(FileCorpus::new(source, manifest, files, staging));
+            let deal =
+                Deal::of_indexed(&files, sharing.filter(|it| it.is_a_sender()).map_or(&[0], Sharing::loads));
+            let corpus = Arc::new(FileCorpus::new(source, manifest, files, deal, staging));
             Ok(match sharing {
                 Some(sharing) => sharing.read_through(corpus),
                 None => read_alone(corpus),
@@ -153,9 +163,15 @@ pub fn open_among(
             Ok(Arc::new(SyntheticCorpus { synthetic, manifest }))
         }
         (Storage::Mixture(sources), _) => {
+            let mut later = sharing.cloned();
             let member = |(source, part): (&NamedSource, &Manifest)| {
                 let staging = staging_of(source, &part.selection(), staging);
-                let corpus = open_among(sharing, &source.location, part.clone(), &staging)?;
+                let corpus = open_among(
+                    Sharing::next_for(&mut later, part).as_ref(),
+                    &source.location,
+                    part.clone(),
+                    &staging,
+                )?;
                 Ok(Member { name: Some(source.name().into()), sizes: part.sizes().clone(), corpus })
             };
             let members =

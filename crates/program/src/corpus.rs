@@ -212,13 +212,19 @@ impl CorpusSpec {
             Location::Mixture(sources)
                 if parts.clone().map(|it| &it.name).eq(sources.iter().map(NamedSource::name)) =>
             {
-                let of = |source: &NamedSource| Self {
+                let mut later = self.sharing.clone();
+                let mut of = |source: &NamedSource, part: &Manifest| Self {
                     location: source.location.clone(),
                     selection: sources.selection_for(source, &self.selection),
                     view: None,
+                    sharing: Sharing::next_for(&mut later, part),
                     ..self.clone()
                 };
-                sources.iter().map(of).zip(parts.map(|it| it.manifest.clone())).collect()
+                sources
+                    .iter()
+                    .zip(parts)
+                    .map(|(it, part)| (of(it, &part.manifest), part.manifest.clone()))
+                    .collect()
             }
             _ => vec![(self.clone(), manifest.clone())],
         }

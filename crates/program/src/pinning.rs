@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{
-    CorpusError, Location, Manifest, Patience, SharedManifest, Strays, set_aside_extension,
+    CorpusError, Location, Manifest, Patience, SharedManifest, Strays, needed_work, set_aside_extension,
 };
 use reshuffle_vetting::vetter;
 use reshuffle_wire::status::CorpusPaths;
@@ -69,9 +69,7 @@ impl ManifestPlace {
         match self {
             Self::Path(path) if matches!(path.try_exists(), Ok(false)) => Ok(None),
             Self::Path(path) => Manifest::open(path).map(Some),
-            Self::Url(shared) => {
-                outlasting_outages(|| false, || with_progress(|_| shared.fetch_before_writing()))
-            }
+            Self::Url(shared) => outlasting_outages(|| false, || fetch(shared)),
         }
     }
 
@@ -85,7 +83,7 @@ impl ManifestPlace {
 
     pub fn open_existing(&self) -> Result<Manifest, CorpusError> {
         let found = match self {
-            Self::Url(shared) => with_progress(|_| shared.fetch_before_writing())?,
+            Self::Url(shared) => fetch(shared)?,
             path => path.find()?,
         };
         // One that is made anew in a mount point, or at a mistyped place, has no changes and no takedowns.
@@ -125,6 +123,10 @@ impl ManifestPlace {
     pub fn absolute(&self) -> io::Result<Self> {
         Ok(if let Self::Path(path) = self { Self::Path(path::absolute(path)?) } else { self.clone() })
     }
+}
+
+fn fetch(shared: &SharedManifest) -> Result<Option<Manifest>, CorpusError> {
+    with_progress(|_| needed_work(|| shared.fetch_before_writing()))
 }
 
 impl fmt::Display for ManifestPlace {

@@ -297,10 +297,11 @@ impl Follower {
         }
         let mut members =
             vec![Member { name: None, sizes: first.sizes().clone(), corpus: self.shared.first.clone() }];
+        let mut later = self.sharing.as_ref().map(|it| it.after(first));
         for source in added {
             let (manifest, staging) = (&source.manifest, source.staging_path(self.staging_root.clone()));
             let corpus = reshuffle_corpus::open_among(
-                self.sharing.as_ref(),
+                Sharing::next_for(&mut later, manifest).as_ref(),
                 &source.corpus.location,
                 manifest.clone(),
                 &staging,

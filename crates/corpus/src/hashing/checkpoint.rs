@@ -22,6 +22,7 @@ use crate::{
     manifest::{self, beside},
     parallel::unique_number,
     seal::{is_sealed, seal, unseal},
+    staging::{NeededFile, needed_write},
 };
 
 const MAGIC: &[u8; 21] = b"reshuffle checkpoint\n";
@@ -83,7 +84,7 @@ impl Checkpoint {
         let settings = (selection.within_a_file(), manifest::VERSION, reshuffle_compression::compressor());
         let seed = twox_hash::XxHash3_64::oneshot(&seal(&(settings, RECORD_LAYOUT), 0));
         let path = beside(manifest_path, ".checkpoint");
-        let file = open_or_create(&path, fs::File::options().read(true).append(true));
+        let file = needed_write(&path, || open_or_create(&path, fs::File::options().read(true).append(true)));
         let file = file.map_err(CorpusError::writing(&path))?;
         let mut reader = BufReader::new(&file);
         match read_version(&mut reader) {
@@ -92,7 +93,7 @@ impl Checkpoint {
             None => {
                 let header = [&MAGIC[..], &[VERSION]].concat();
                 file.set_len(0)
-                    .and_then(|()| (&file).write_all(&header))
+                    .and_then(|()| NeededFile(&file, &path).write_all(&header))
                     .map_err(CorpusError::writing(&path))?;
                 return Ok(Self { path, file, end: Mutex::new(header.len() as u64), seed });
             }
@@ -140,7 +141,7 @@ impl Checkpoint {
     fn append_sealed(&self, sealed: &[u8]) -> Result<Range<u64>, CorpusError> {
         let record = [&(sealed.len() as u64).to_le_bytes()[..], sealed].concat();
         let mut end = self.end.lock().unwrap();
-        (&self.file).write_all(&record).map_err(CorpusError::writing(&self.path))?;
+        NeededFile(&self.file, &self.path).write_all(&record).map_err(CorpusError::writing(&self.path))?;
         *end += record.len() as u64;
         Ok(*end - sealed.len() as u64..*end)
     }

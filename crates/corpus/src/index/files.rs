@@ -13,7 +13,7 @@ use super::{
     vetter::{Checksums, ListedCorpus, ReadCorpus, Vetted},
 };
 use crate::{
-    Change, CorpusError, IndexStage, Manifest,
+    Change, CorpusError, Format, IndexStage, Manifest,
     doubt::Doubt,
     file_kind::{FileKind, folder_of},
     filter::Filter,
@@ -25,11 +25,13 @@ use crate::{
     progress::ProgressMeter,
     sharing::{Deal, Gathering, Part, Purpose},
     source::{File, Patience, Source},
-    staging::{LockedFolder, StagingFolder, mirroring, room_for_mirrors},
+    staging::{LockedFolder, StagingFolder, mirroring, needed_work, room_for_mirrors},
 };
 
-/// With fewer samples a file, reading all entries costs about as much as the listing, so no tallies are kept.
+/// With fewer samples a file, reading all entries costs about as much as the listing.
 const LEAST_SAMPLES_A_TALLY: u64 = 8;
+/// Every reader of a manifest holds its tallies in memory.
+const MOST_TALLIES_OF_LOOSE_FILES: usize = 1 << 16;
 /// A smaller manifest is written again in no time.
 const LEAST_SAMPLES_TO_KEEP: u64 = 1 << 16;
 /// Every later check reads the checkpoint of a kept manifest. This is about a twentieth of the manifest's bytes.
@@ -162,7 +164,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let shares = options
         .sharing
         .as_ref()
-        .map(|sharing| (sharing, Deal::new(files.iter(), selection.format, sharing.sender_count())));
+        .map(|sharing| (sharing, Deal::new(files.iter(), selection.format, sharing.loads())));
     // Also for a job that has begun, since a new one would take its manifest for checked.
     let is_unproven = earlier_doubt.is_none_or(|it| it.is_some());
     let is_wanted = || options.raise(source.unanswered().as_ref()).map(|()| is_unproven);
@@ -338,7 +340,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         || source.unanswered().is_some()
         || indexed.iter().any(|it| it.file.stamp.version.is_empty());
     let samples: u64 = indexed.iter().map(|it| it.samples.count).sum();
-    let tallied = if samples >= LEAST_SAMPLES_A_TALLY * indexed.len() as u64 { &indexed[..] } else { &[] };
+    let tallied = if is_worth_tallies(&indexed, selection.format) { &indexed[..] } else { &[] };
     let files = Files {
         selection: selection.clone(),
         skips_metadata,
@@ -372,9 +374,17 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let (corpus, old) = (source.location(), old.as_ref());
     let ranking =
         Ranking { corpus, indexed: &indexed, checkpoint: &checkpoint, old, validation: &validation, path };
-    let manifest = ranking.write_manifest(files)?;
+    let manifest = needed_work(|| ranking.write_manifest(files.clone()))?;
     checkpoint.remove();
     Ok(manifest)
+}
+
+/// Senders deal shards by their tallies, so without those they would look for mirrors elsewhere than indexing has put them.
+fn is_worth_tallies(files: &[IndexedFile], format: Format) -> bool {
+    let loose = files.iter().filter(|it| FileKind::of(&it.file.path, format) == FileKind::Whole).count();
+    let shards_in_place = files.iter().filter(|it| it.copy.is_none()).count().saturating_sub(loose);
+    files.iter().map(|it| it.samples.count).sum::<u64>() >= LEAST_SAMPLES_A_TALLY * files.len() as u64
+        || shards_in_place > 0 && loose <= shards_in_place.max(MOST_TALLIES_OF_LOOSE_FILES)
 }
 
 /// Refuses the first of these `--exclude` globs that matches nothing. One that `may_match` is looked for in the whole

@@ -131,9 +131,11 @@ fn compare(
         (Storage::Files(source), Origin::Files(indexed)) => (&**source, indexed),
         (Storage::Synthetic(ours), Origin::Synthetic(theirs)) if *ours == theirs => return Ok(Vec::new()),
         (Storage::Mixture(sources), _) => {
-            let mut new = Vec::new();
+            let (mut new, mut later) = (Vec::new(), rules.sharing.cloned());
             for (source, part) in with_manifests(sources, manifest)? {
                 let selection = sources.selection_for(source, selection);
+                let sharing = Sharing::next_for(&mut later, part);
+                let rules = Rules { sharing: sharing.as_ref(), ..rules };
                 new.extend(check(&source.location, &selection, options.vetter, part, rules, progress)?);
             }
             return Ok(new);
@@ -286,7 +288,7 @@ fn read_and_compare(
         };
         let gathering = Gathering {
             sharing,
-            deal: &Deal::of_indexed(indexed, sharing.sender_count()),
+            deal: &Deal::of_indexed(indexed, sharing.loads()),
             source,
             room_for_mirrors: room.and_then(|_| room_for_mirrors(&all, selection.format)),
             context: &|_| indexed.context(&partitioning),

@@ -256,7 +256,7 @@ pub(super) fn mix(
     options: &IndexOptions,
     index_part: impl Fn(usize, &NamedSource, &Path, &IndexOptions) -> Result<Manifest, CorpusError>,
 ) -> Result<Manifest, CorpusError> {
-    let mut max_bad_rows = options.max_bad_rows;
+    let (mut max_bad_rows, mut sharing) = (options.max_bad_rows, options.sharing.clone());
     let part = |(number, source): (usize, &NamedSource)| {
         let selection = sources.selection_for(source, &options.selection);
         let cached = default_manifest_path(&source.location, &selection);
@@ -272,10 +272,12 @@ pub(super) fn mix(
             selection,
             staging,
             max_bad_rows,
+            sharing: sharing.clone(),
             ..options.clone()
         };
         let manifest = index_part(number, source, &own, &options)?;
         max_bad_rows = max_bad_rows.map(|most| most.saturating_sub(manifest.keys_of_bad_rows().len() as u64));
+        sharing = sharing.as_ref().map(|it| it.after(&manifest));
         Ok(Part { name: source.name().into(), manifest })
     };
     let parts = sources.iter().enumerate().map(part).collect::<Result<Vec<_>, CorpusError>>()?;

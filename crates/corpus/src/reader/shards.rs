@@ -5,15 +5,15 @@ use std::{ops::Range, sync::Arc, thread, time::Duration};
 use bytes::Bytes;
 use rayon::prelude::*;
 use reshuffle_plan::SampleId;
-use reshuffle_samples::{RangeReads, ReadError, Shard, ShardedCorpus};
+use reshuffle_samples::{Corpus, RangeReads, ReadError, Shard, ShardedCorpus};
 use rustc_hash::FxHashSet;
 
-use super::{FileCorpus, FileSample};
+use super::{FileCorpus, FileSample, copy_key};
 use crate::{
     CorpusError,
     formats::try_to_join,
     manifest::{Entry, batches_of_ids},
-    sharing::{Deal, SharedCorpus},
+    sharing::{SharedCorpus, Stripe},
     source::File,
 };
 
@@ -49,35 +49,49 @@ impl ShardedCorpus for FileShards {
     }
 
     fn shard_count(&self) -> usize {
-        self.corpus.files.tallies.len()
+        self.first_shards().last().copied().unwrap_or(0)
     }
 
     fn shards(&self) -> Vec<Shard> {
         let (corpus, files) = (&self.corpus, &self.corpus.files);
+        let stripes = || {
+            let of_each = files.tallies.iter().map(|(file, tally)| (file, tally.count));
+            of_each.flat_map(|(file, count)| {
+                corpus.deal.stripes_of(file).into_iter().map(move |it| (file, count, it))
+            })
+        };
         // These are looked at first, or a mirror that is finished meanwhile would be in neither set.
-        let is_coming = |path: &&[u8]| self.shared.as_ref().is_some_and(|it| it.is_copying(path));
-        let coming =
-            FxHashSet::from_iter(corpus.shards_worth_mirrors().map(|it| &it.path[..]).filter(is_coming));
+        let is_coming = |file: &File, start| {
+            files.staged_file(&file.path).is_none()
+                && self.shared.as_ref().is_some_and(|it| it.is_copying(&copy_key(&file.path, start)))
+        };
+        let coming = Vec::from_iter(stripes().map(|(file, _, it)| is_coming(file, it.bytes.start)));
         let copied = FxHashSet::from_iter(corpus.files_with_copies());
-        let deal = self.place_among_holders().map(|(_, holders)| Deal::of_indexed(files, holders as usize));
-        let shard = |file: &File, samples: u64| {
+        let shard = |((file, samples, Stripe { bytes, holder }), is_being_copied): ((&File, u64, _), _)| {
             let staged = files.staged_file(&file.path);
-            let holder = deal.as_ref().and_then(|deal| deal.holder(&file.path, |_| true));
             Shard {
-                bytes: if samples == 0 { 0 } else { staged.map_or(file.stamp.bytes, |it| it.copy.bytes) },
-                holder: holder.map(|holder| holder as u32),
-                has_copy: copied.contains(&file.path[..]) || (staged.is_none() && !corpus.is_in_a_store()),
-                is_being_copied: coming.contains(&file.path[..]),
+                bytes: if samples == 0 {
+                    0
+                } else {
+                    staged.map_or(bytes.end - bytes.start, |it| it.copy.bytes)
+                },
+                holder: self.place_among_holders().map(|_| holder as u32),
+                has_copy: copied.contains(&(&file.path[..], bytes.start))
+                    || (staged.is_none() && !corpus.is_in_a_store()),
+                is_being_copied,
             }
         };
-        files.tallies.iter().map(|(file, tally)| shard(file, tally.count)).collect()
+        stripes().zip(coming).map(shard).collect()
     }
 
     fn scan(&self, found: &mut dyn FnMut(SampleId, usize, u64)) -> Result<(), ReadError> {
-        let FileCorpus { manifest, files, .. } = &*self.corpus;
+        let (FileCorpus { manifest, files, deal, .. }, first_shards) = (&*self.corpus, self.first_shards());
         let place_of = |Entry { key, place, .. }| {
             let (path, offset) = place.map(|place| (&key[..place.path_bytes], place.offset))?;
-            Some((files.tallies.binary_search_by(|(file, _)| file.path[..].cmp(path)).ok()?, offset))
+            let file = files.tallies.binary_search_by(|(file, _)| file.path[..].cmp(path)).ok()?;
+            let (stripe, start) =
+                deal.stripe_at(path, offset).map_or((0, 0), |(at, it)| (at, it.bytes.start));
+            Some((first_shards[file] + stripe, offset - start))
         };
         for ids in batches_of_ids(self.samples()) {
             let places: Vec<_> = manifest.entries(ids.clone())?.into_par_iter().map(place_of).collect();
@@ -115,15 +129,29 @@ impl ShardedCorpus for FileShards {
 }
 
 impl FileShards {
+    /// Each stripe of a file counts as a shard. This has the index of each file's first, and then their number.
+    fn first_shards(&self) -> Vec<usize> {
+        let mut firsts = vec![0];
+        for (file, _) in &self.corpus.files.tallies {
+            firsts.push(firsts[firsts.len() - 1] + self.corpus.deal.cut(&file.path).map_or(1, <[_]>::len));
+        }
+        firsts
+    }
+
     /// Waits for as long as the mirror is on its way. `None` if it then lacks any of the samples.
     fn read_from_the_mirror(&self, samples: &[SampleId]) -> Option<RangeReads> {
         let read = |&sample: &SampleId| {
             let (_, found) = self.corpus.find(sample).ok()?;
-            while !found.has_copy() && self.shared.as_ref()?.is_copying(found.path()) {
+            while !found.has_copy() && self.shared.as_ref()?.is_copying(&found.copy_key()) {
                 thread::sleep(LOOK_FOR_A_MIRROR_EVERY);
             }
             let mut bytes = vec![0; found.bytes() as usize];
-            found.read_copy(0, &mut bytes).then(|| Ok(bytes.into()))
+            // A stripe's last sample may end in the next one.
+            let (here, rest) = bytes.split_at_mut(found.part_in_the_copy().end as usize);
+            let read_on = |at, rest| self.shared.as_ref()?.open(sample).ok()?.1.read_at(at, rest).ok();
+            let is_read =
+                found.read_copy(0, here) && (rest.is_empty() || read_on(here.len() as u64, rest).is_some());
+            is_read.then(|| Ok(bytes.into()))
         };
         samples.iter().map(read).collect()
     }

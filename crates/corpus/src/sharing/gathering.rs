@@ -10,7 +10,7 @@ use std::{
 
 use super::{
     activity::STUCK_AFTER,
-    deal::Deal,
+    deal::{Deal, Stripe},
     link::{Hello, Link, Request},
     parts::Parts,
     peers::{PROBE_EVERY, Peer},
@@ -80,8 +80,7 @@ impl Gathering<'_> {
                 }
             }
             let has_failed = OnceLock::new();
-            let gather =
-                |(holder, share): (usize, _)| self.gather_share(holder, &peers[holder], share, &has_failed);
+            let gather = |(holder, share): (usize, _)| self.gather_share(holder, &peers, share, &has_failed);
             for outcome in
                 on_threads(peers.len(), shares.into_iter().collect(), gather)?.into_iter().flatten()
             {
@@ -106,7 +105,7 @@ impl Gathering<'_> {
     fn gather_share(
         &self,
         holder: usize,
-        peer: &Arc<Peer>,
+        peers: &[Arc<Peer>],
         files: Vec<File>,
         has_failed: &OnceLock<()>,
     ) -> Result<Vec<Outcome>, CorpusError> {
@@ -128,7 +127,7 @@ impl Gathering<'_> {
                 })
             });
             let gather = |batch| match has_failed.get() {
-                None => self.gather_batch(holder, peer, batch).inspect_err(|_| _ = has_failed.set(())),
+                None => self.gather_batch(holder, peers, batch).inspect_err(|_| _ = has_failed.set(())),
                 Some(()) => Ok(Vec::new()),
             };
             outcomes.extend(on_threads(links, batches.collect(), gather)?.into_iter().flatten());
@@ -139,10 +138,10 @@ impl Gathering<'_> {
     fn gather_batch(
         &self,
         holder: usize,
-        peer: &Arc<Peer>,
+        peers: &[Arc<Peer>],
         files: &[File],
     ) -> Result<Vec<Outcome>, CorpusError> {
-        let (method, tasks) = self.tasks_for(files);
+        let (method, tasks) = self.tasks_for(holder, peers, files);
         let room_for_mirrors = self.room_for_mirrors.map(|bytes| bytes / self.sharing.senders.len() as u64);
         let (all_bytes, counted) = (files.iter().map(|file| file.stamp.bytes).sum(), Cell::new(0));
         let count = |bytes: u64| self.meter.correct(counted.replace(bytes), bytes);
@@ -174,7 +173,7 @@ impl Gathering<'_> {
             }
             _ => {
                 let request = Request::Index { method: method.into(), room_for_mirrors, tasks };
-                peer.call(|link| {
+                peers[holder].call(|link| {
                     link.send(&request)?;
                     files.iter().map(|file| self.receive_part(link, file, on_read)).collect()
                 })
@@ -193,7 +192,7 @@ impl Gathering<'_> {
         parts.into_iter().zip(files).filter_map(outcome).collect()
     }
 
-    fn tasks_for(&self, files: &[File]) -> (Method, Vec<Task>) {
+    fn tasks_for(&self, holder: usize, peers: &[Arc<Peer>], files: &[File]) -> (Method, Vec<Task>) {
         let Context { selection, partitioning, encoding, token_bytes, .. } = (self.context)(&files[0]);
         let (corpus, selection) = (self.source.location().to_string(), selection.clone());
         let task = |file: &File| {
@@ -203,8 +202,21 @@ impl Gathering<'_> {
             // The limit falls as indexing goes on, and a tar that was read for its checksums must remain the same task.
             let max_bad_rows =
                 if FileKind::of(&file.path, selection.format) == FileKind::Tar { 0 } else { max_bad_rows };
+            let destination = |Stripe { bytes, .. }: &Stripe| {
+                let keeper = self.deal.holder_at(&file.path, bytes.start, |it| !peers[it].is_lost());
+                (bytes.clone(), keeper.filter(|&it| it != holder).map(|it| self.sharing.senders[it].clone()))
+            };
+            let stripes = self.deal.cut(&file.path).into_iter().flatten().map(destination).collect();
             let purpose = (self.purpose)(file);
-            Task { file: file.clone(), listed: listed.cloned(), conversion, excluded, max_bad_rows, purpose }
+            Task {
+                file: file.clone(),
+                listed: listed.cloned(),
+                conversion,
+                excluded,
+                max_bad_rows,
+                purpose,
+                stripes,
+            }
         };
         let (tasks, waits) = (files.iter().map(task).collect(), self.patience == Patience::Waits);
         (

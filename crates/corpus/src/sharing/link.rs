@@ -3,6 +3,7 @@
 use std::{
     io::{self, BufReader, ErrorKind, Read, Write},
     net::{SocketAddr, TcpStream, ToSocketAddrs},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -14,6 +15,7 @@ use super::task::{Method, Task};
 use crate::{
     Edition, manifest,
     seal::{seal, unseal},
+    source::File,
 };
 
 /// Raise it when a message changes.
@@ -70,6 +72,8 @@ pub enum Request {
     Offer(Edition),
     /// As `Offer`, and its bytes follow.
     Manifest(Edition),
+    /// Answered by whether the sender wants this [stripe](super::stripes), which then follows.
+    Keep { method: Box<Method>, file: File, bytes: Range<u64> },
 }
 
 /// Some bytes of a sample.
@@ -125,7 +129,7 @@ impl Link {
     }
 
     /// The `bytes` follow the message as they are.
-    pub fn send_with(&mut self, message: &impl Serialize, bytes: &[u8]) -> io::Result<()> {
+    pub fn send_with<T: Serialize>(&mut self, message: &T, bytes: &[u8]) -> io::Result<()> {
         let (sealed, stream) = (seal(message, 0), self.0.get_mut());
         stream.write_all(&[&(sealed.len() as u32).to_le_bytes()[..], &sealed].concat())?;
         self.send_bytes(bytes)

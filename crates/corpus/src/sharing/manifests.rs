@@ -17,7 +17,10 @@ use super::{
     link::{Hello, Link, Request, SILENT_AFTER},
 };
 use crate::{
-    CorpusError, Edition, IndexProgress, IndexStage, Manifest, manifest::Download, progress::ProgressMeter,
+    CorpusError, Edition, IndexProgress, IndexStage, Manifest,
+    manifest::Download,
+    progress::ProgressMeter,
+    staging::{needed_work, needed_write},
 };
 
 const PIECE_BYTES: u64 = 1 << 20;
@@ -122,7 +125,7 @@ impl Sharing {
                 break;
             };
             untried.retain(|&it| it != sender);
-            let draft = Download::begin()?;
+            let draft = needed_work(Download::begin)?;
             if let Some(manifest) = self.download(link, wanted, &draft, &meter)? {
                 let path = path_for(&manifest);
                 draft.finish_as(&path)?;
@@ -193,7 +196,7 @@ impl Sharing {
                 let Some(piece) = link.receive_bytes(length).ok().filter(|_| !self.is_withdrawn()) else {
                     return Ok(None);
                 };
-                offer.file.write_all_at(&piece, offset)?;
+                needed_write(path, || offer.file.write_all_at(&piece, offset))?;
                 offer.note_written(Some(offset + length as u64));
                 meter.add(0, length as u64);
             }

@@ -11,6 +11,7 @@
 //! | `link`, `peers` | the messages, and calling the other senders until they count as lost |
 //! | `server`, `activity` | answering them, unless this sender's own work is stuck |
 //! | `task`, `parts`, `checksums`, `gathering` | indexing and checking: asking for a file's part, making it, and gathering all |
+//! | `stripes` | passing the parts of a large file to their holders as it is read |
 //! | `manifests` | passing the finished manifest on |
 //! | `shelf`, `reader` | samples: the copies that this sender holds, and reading from all |
 
@@ -25,11 +26,12 @@ mod peers;
 mod reader;
 mod server;
 mod shelf;
+mod stripes;
 mod task;
 mod view;
 
 pub use activity::Activity;
-pub use deal::Deal;
+pub use deal::{Deal, Stripe};
 pub use gathering::Gathering;
 pub use link::{Duplex, Guard};
 pub use reader::{SharedCorpus, read_alone};

@@ -5,6 +5,7 @@
 
 use std::{
     io,
+    ops::Range,
     panic::resume_unwind,
     path::{Path, PathBuf},
     sync::{
@@ -20,9 +21,11 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::{
+    Guard,
     activity::Activity,
     checksums,
     link::Link,
+    stripes::{self, Spreading},
     task::{Method, Part, Progress, Purpose, Task},
 };
 use crate::{
@@ -34,8 +37,8 @@ use crate::{
     parallel::on_threads,
     progress::ProgressMeter,
     seal::seal,
-    source::{self, Patience, Source, Storage},
-    staging::{FILES_AT_ONCE, StagingFolder, mirroring, mirroring_as},
+    source::{self, File, Patience, Source, Storage},
+    staging::{FILES_AT_ONCE, StagingFolder, mirroring_as},
     staging_path,
 };
 
@@ -47,6 +50,7 @@ const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
 pub struct PartMaker {
     corpora: Vec<Location>,
     staging_root: PathBuf,
+    guard: Arc<dyn Guard>,
     /// By a hash of the method.
     benches: Mutex<FxHashMap<u128, Arc<Bench>>>,
     /// How many files are being staged. Each may hold a row group in memory.
@@ -102,19 +106,20 @@ fn hash_of(value: &impl Serialize) -> u128 {
 }
 
 /// A file's checksums share the slot of its samples.
-fn key_of(Task { file, listed, conversion, excluded, max_bad_rows, purpose }: &Task) -> u128 {
+fn key_of(Task { file, listed, conversion, excluded, max_bad_rows, purpose, .. }: &Task) -> u128 {
     let compared = matches!(purpose, Purpose::Compare { .. }).then_some(purpose);
     hash_of(&(file, listed, conversion, excluded, max_bad_rows, compared))
 }
 
 impl PartMaker {
-    pub fn new(corpus: &Location, staging_root: &Path) -> Self {
+    pub fn new(corpus: &Location, staging_root: &Path, guard: Arc<dyn Guard>) -> Self {
         let corpora = match corpus {
             Location::Mixture(sources) => sources.iter().map(|source| source.location.clone()).collect(),
             _ => vec![corpus.clone()],
         };
         Self {
             corpora,
+            guard,
             staging_root: staging_root.into(),
             benches: Mutex::default(),
             staging_now: Default::default(),
@@ -196,6 +201,13 @@ impl PartMaker {
             link.send(&part.map_or(Progress::Declined, Progress::Done))?;
         }
         Ok(())
+    }
+
+    /// Takes a stripe of a file that another sender is reading.
+    pub fn keep(&self, link: &mut Link, method: &Method, file: &File, bytes: &Range<u64>) -> io::Result<()> {
+        let bench = (!self.is_closed()).then(|| self.bench_for(method).ok()).flatten();
+        let folder = bench.as_ref().and_then(|it| it.staging.lock_shared(it.source.location()).ok());
+        stripes::keep(link, file, bytes, folder.as_ref(), || self.is_closed())
     }
 
     /// Makes parts for this process itself. `on_read` hears what [`Progress::Working`] would say.
@@ -332,30 +344,23 @@ impl PartMaker {
             bench.log.record(|on_sample| IndexedFile::read(input, context, folder, on_sample))
         };
         let is_staged = FileKind::of(&file.path, method.selection.format).is_staged();
-        let for_a_mirror =
-            |file| room.filter(|_| !bench.staging.mirror_of(file).exists()).and_then(|_| lock().ok());
+        let mirroring =
+            Mirroring { bench, method, guard: &self.guard, task, is_wanted: room.is_some() && !is_staged };
         match purpose {
             Purpose::Index if is_staged => {
                 let folder = lock()?;
                 slot.indexed = Some(self.in_its_turn(|| index(input, Some(&folder)))?);
             }
             Purpose::Index => {
-                slot.indexed = Some(match room.and_then(|_| lock().ok()) {
-                    Some(folder) => mirroring(input, &folder, |input| index(input, None))?,
-                    None => index(input, None)?,
-                });
+                slot.indexed = Some(mirroring.read(file, input, |it| index(it, None), |_| true)?)
             }
             Purpose::Checksums(hashes) => {
                 // What is wrong with its samples is said when those are asked for.
                 let read = |input: Input| {
                     checksums::while_reading(input, hashes, |it| (!is_staged).then(|| index(it, None).ok()))
                 };
-                let (indexed, checksums) = match for_a_mirror(file).filter(|_| !is_staged) {
-                    Some(folder) => {
-                        mirroring_as(file, input, &folder, read, |it| matches!(it.0, Some(Some(_))))?
-                    }
-                    None => read(input)?,
-                };
+                let (indexed, checksums) =
+                    mirroring.read(file, input, read, |it| matches!(it.0, Some(Some(_))))?;
                 slot.indexed = indexed.flatten().or(slot.indexed.take());
                 slot.checksums = Some((hashes.clone(), checksums));
             }
@@ -366,10 +371,7 @@ impl PartMaker {
             }
             Purpose::Compare { indexed, samples, .. } => {
                 let read = |input: Input| IndexedFile::tally(input, context);
-                slot.indexed = Some(match for_a_mirror(indexed) {
-                    Some(folder) => mirroring_as(indexed, input, &folder, read, |it| it.samples == *samples)?,
-                    None => read(input)?,
-                });
+                slot.indexed = Some(mirroring.read(indexed, input, read, |it| it.samples == *samples)?);
             }
         }
         Ok(slot.part_for(purpose))
@@ -382,5 +384,41 @@ impl PartMaker {
         *count.lock().unwrap() -= 1;
         freed.notify_one();
         outcome
+    }
+}
+
+/// Keeps what is read for one task, here or on the holders of its stripes.
+struct Mirroring<'a> {
+    bench: &'a Bench,
+    method: &'a Method,
+    guard: &'a Arc<dyn Guard>,
+    task: &'a Task,
+    is_wanted: bool,
+}
+
+impl Mirroring<'_> {
+    /// See [`mirroring_as`].
+    fn read<T>(
+        &self,
+        indexed: &File,
+        input: Input,
+        read: impl FnOnce(Input) -> Result<T, CorpusError>,
+        is_the_same: impl FnOnce(&T) -> bool,
+    ) -> Result<T, CorpusError> {
+        let (&Self { bench, method, guard, task, is_wanted }, corpus) = (self, input.source.location());
+        let lock = || bench.staging.lock_shared(corpus).ok();
+        if is_wanted && !task.stripes.is_empty() {
+            let folder = lock();
+            return Spreading { method, indexed, folder: folder.as_ref(), guard }.while_reading(
+                &task.stripes,
+                input,
+                read,
+            );
+        }
+        let is_missing = !bench.staging.mirror_of(indexed).exists();
+        match (is_wanted && is_missing).then(lock).flatten() {
+            Some(folder) => mirroring_as(indexed, input, &folder, read, is_the_same),
+            None => read(input),
+        }
     }
 }

@@ -15,7 +15,7 @@ use reshuffle_samples::{
 };
 
 use super::{
-    Deal, Sharing,
+    Sharing, Stripe,
     link::{Hello, Link, Piece, Request, Supply},
     peers::Peer,
     shelf::{Shelf, calls_for_mirrors},
@@ -42,10 +42,8 @@ pub fn read_alone(corpus: Arc<FileCorpus>) -> Arc<dyn Corpus> {
     if !corpus.may_have_mirrors() {
         return corpus;
     }
-    let (deal, peers, lacked_mirrors_at) =
-        (Deal::of_indexed(corpus.files(), 1), Vec::new(), vec![None].into());
-    let others =
-        Others { deal, own: 0, has_others_copies: false, peers, lacked_mirrors_at, early_bytes: 0.into() };
+    let (peers, lacked_mirrors_at) = (Vec::new(), vec![None].into());
+    let others = Others { own: 0, has_others_copies: false, peers, lacked_mirrors_at, early_bytes: 0.into() };
     let has_all_copies = corpus.needs_no_other_copies();
     Arc::new(SharedCorpus {
         shelf: Shelf::new(corpus, Arc::default()),
@@ -68,11 +66,9 @@ impl Sharing {
         }
         let peers = self.peers(&Hello::new(Some(digest)));
         let lacked_mirrors_at = Mutex::new(vec![None; peers.len()]);
-        let deal = Deal::of_indexed(corpus.files(), peers.len());
-        let has_others_copies =
-            has_all_copies || corpus.files_with_copies().any(|path| !self.is_own(&deal, path));
-        let others =
-            Others { deal, own: *own, has_others_copies, peers, lacked_mirrors_at, early_bytes: 0.into() };
+        let is_own = |(path, start)| corpus.deal().holder_at(path, start, |_| true) == Some(*own);
+        let has_others_copies = has_all_copies || !corpus.files_with_copies().all(is_own);
+        let others = Others { own: *own, has_others_copies, peers, lacked_mirrors_at, early_bytes: 0.into() };
         Arc::new(SharedCorpus { shelf, place, others: Some(others), has_all_copies })
     }
 }
@@ -88,7 +84,6 @@ pub struct SharedCorpus {
 }
 
 struct Others {
-    deal: Deal,
     own: usize,
     /// As in a folder that machines share, or one that was filled for another number of senders.
     has_others_copies: bool,
@@ -119,7 +114,7 @@ type Answer = Vec<(Supply, Vec<u8>)>;
 impl Others {
     fn holder_of(&self, sample: &FileSample) -> usize {
         let is_live = |sender: usize| sender == self.own || !self.peers[sender].is_lost();
-        self.deal.holder(sample.path(), is_live).unwrap_or(self.own)
+        sample.deal().holder_at(sample.path(), sample.copied_bytes().start, is_live).unwrap_or(self.own)
     }
 
     fn may_be_here(&self, holder: usize) -> bool {
@@ -128,6 +123,25 @@ impl Others {
 
     /// Leaves each piece done, or to be read from the storage.
     fn read_copies(&self, shelf: &Arc<Shelf>, wanted: &mut [Wanted]) {
+        let lies_in_one = |it: &Wanted| it.piece.offset + it.piece.bytes <= it.sample.part_in_the_copy().end;
+        for it in wanted.iter_mut().filter(|it| !lies_in_one(it)) {
+            let open = |(piece, sample)| Wanted { piece, sample, state: State::AskHolder };
+            let mut parts = Vec::from_iter(shelf.parts_of(it.piece).map(open));
+            self.read_pieces(shelf, &mut parts);
+            let join = |joined, part: Wanted| match (joined, part.state) {
+                (State::Done(Ok(first)), State::Done(Ok(next))) => State::Done(Ok([first, next].concat())),
+                (State::Done(Ok(_)), other) | (other, _) => other,
+            };
+            it.state = match parts.into_iter().fold(State::Done(Ok(Vec::new())), join) {
+                State::Done(Ok(bytes)) if bytes.len() as u64 != it.piece.bytes => State::ReadStorage,
+                joined => joined,
+            };
+        }
+        self.read_pieces(shelf, wanted);
+    }
+
+    /// Likewise, for pieces that each lie in one copy.
+    fn read_pieces(&self, shelf: &Arc<Shelf>, wanted: &mut [Wanted]) {
         // The second try needs no pause: this sender may have the copy that a holder lacks.
         let (began, mut has_tried_twice) = (Instant::now(), false);
         for it in wanted.iter().filter(|it| self.may_be_here(self.holder_of(&it.sample))) {
@@ -258,7 +272,7 @@ impl SampleReader for SharedSample<'_> {
         }
         let (SharedCorpus { shelf, others, .. }, piece) =
             (self.corpus, Piece { sample: self.sample, offset, bytes: into.len() as u64 });
-        let sample = shelf.corpus.find(self.sample)?.1;
+        let sample = shelf.corpus.find_at(self.sample, offset)?.1;
         sample.check_range(offset, into.len())?;
         let mut wanted = [Wanted { piece, sample, state: State::AskHolder }];
         others.iter().for_each(|others| others.read_copies(shelf, &mut wanted));
@@ -285,8 +299,8 @@ impl SharedCorpus {
         self.place
     }
 
-    pub fn is_copying(&self, path: &[u8]) -> bool {
-        self.shelf.is_coming(path)
+    pub fn is_copying(&self, key: &[u8]) -> bool {
+        self.shelf.is_coming(key)
     }
 
     /// Whether another sender is to mirror the sample's file, so that a range of it would read the store twice.
@@ -299,10 +313,10 @@ impl SharedCorpus {
     pub fn want_mirror(&self, sample: &FileSample, id: SampleId) -> bool {
         _ = self.shelf.want(
             sample,
-            Piece { sample: id, offset: 0, bytes: sample.bytes() },
+            Piece { sample: id, offset: 0, bytes: sample.part_in_the_copy().end },
             self.shelf.demand(),
         );
-        self.is_copying(sample.path())
+        self.is_copying(&sample.copy_key())
     }
 }
 
@@ -340,8 +354,9 @@ impl Corpus for SharedCorpus {
             return self.shelf.corpus.changed(label);
         };
         let was_damaged_here = self.shelf.check(label.sample);
-        let holder = others.holder_of(&sample);
-        if holder != others.own && (sample.is_staged() || self.shelf.corpus.is_worth_mirrors()) {
+        let parts = self.shelf.parts_of(Piece { sample: label.sample, offset: 0, bytes: label.size });
+        let holders = parts.map(|(_, it)| others.holder_of(&it)).filter(|&it| it != others.own);
+        for holder in holders.filter(|_| sample.is_staged() || self.shelf.corpus.is_worth_mirrors()) {
             others.peers[holder]
                 .call(|link| link.send(&Request::Check(label.sample)).and_then(|()| link.receive::<()>()));
         }
@@ -364,11 +379,17 @@ impl Corpus for SharedCorpus {
         let (corpus, senders) = (&self.shelf.corpus, self.place.map_or(1, |it| u64::from(it.1)));
         let Some(others) = &self.others else { return };
         // A mirror comes through one port, whereas all senders can take ranges of a file that is far over a share.
-        let is_small = |file: &&File| file.stamp.bytes <= corpus.bytes() / senders * 3 / 2;
-        let is_own = |file: &&File| others.deal.holder(&file.path, |_| true) == Some(others.own);
-        let files = corpus.shards_worth_mirrors().filter(is_small).filter(is_own);
-        self.shelf
-            .expect(demand, if demand == Demand::AllSoon { files.cloned().collect() } else { Vec::new() });
+        let is_small = |it: &Stripe| it.bytes.end - it.bytes.start <= corpus.bytes() / senders * 3 / 2;
+        let own_of = |file: &File| {
+            let own = corpus
+                .deal()
+                .stripes_of(file)
+                .into_iter()
+                .filter(|it| it.holder == others.own && is_small(it));
+            Vec::from_iter(own.map(|it| (file.clone(), it.bytes)))
+        };
+        let files = corpus.shards_worth_mirrors().filter(|_| demand == Demand::AllSoon);
+        self.shelf.expect(demand, files.flat_map(own_of).collect());
     }
 
     fn in_shards(self: Arc<Self>) -> Option<Arc<dyn ShardedCorpus>> {

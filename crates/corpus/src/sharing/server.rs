@@ -53,7 +53,7 @@ impl ShareServer {
         corpus: &Location,
         staging_root: &Path,
     ) -> Self {
-        let parts = PartMaker::new(corpus, staging_root);
+        let parts = PartMaker::new(corpus, staging_root, guard.clone());
         let holder = Arc::new(Holder {
             parts,
             offers: Offers::default(),
@@ -140,6 +140,9 @@ impl Holder {
             match (link.receive()?, &shelf) {
                 (Request::Index { method, room_for_mirrors, tasks }, None) if is_taken => {
                     self.parts.answer(&mut link, &method, room_for_mirrors, &tasks)?
+                }
+                (Request::Keep { method, file, bytes }, None) if is_taken => {
+                    self.parts.keep(&mut link, &method, &file, &bytes)?
                 }
                 (Request::Offer(wanted), None) if is_taken => self.offers.answer(&mut link, wanted, false)?,
                 (Request::Manifest(wanted), None) if is_taken => {

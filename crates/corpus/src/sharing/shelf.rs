@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Range,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -17,7 +18,7 @@ use super::{
 use crate::{
     CorpusError,
     progress::ProgressMeter,
-    reader::{FileCorpus, FileSample},
+    reader::{FileCorpus, FileSample, copy_key},
     source::File,
     staging::FILES_AT_ONCE,
 };
@@ -41,10 +42,10 @@ pub struct Shelf {
 struct Work {
     /// A piece of each file that waits for its turn.
     queue: Vec<Piece>,
-    /// The files to mirror while no read waits for any, last first.
-    ahead: Vec<File>,
+    /// The files or stripes to mirror while no read waits for any, last first.
+    ahead: Vec<(File, Range<u64>)>,
     demand: Demand,
-    /// By path.
+    /// By [`copy_key`].
     files: FxHashMap<Vec<u8>, Making>,
     /// How many threads make copies.
     threads: usize,
@@ -61,7 +62,7 @@ enum Making {
 enum Turn {
     /// A read waits for this piece.
     Wanted(Piece),
-    Ahead(File),
+    Ahead(File, Range<u64>),
 }
 
 /// Whether a read that finds no mirror should have one made.
@@ -82,17 +83,17 @@ impl Shelf {
     }
 
     /// Mirrors the files `ahead`, in order, until the next call. Those that have been begun are then finished.
-    pub fn expect(self: &Arc<Self>, demand: Demand, mut ahead: Vec<File>) {
+    pub fn expect(self: &Arc<Self>, demand: Demand, mut ahead: Vec<(File, Range<u64>)>) {
         ahead.reverse();
         let (mut work, files) = (self.work.lock().unwrap(), ahead.len());
         (work.demand, work.ahead) = (demand, ahead);
         (0..files.min(FILES_AHEAD_AT_ONCE)).for_each(|_| self.add_a_thread(&mut work));
     }
 
-    /// Whether the file's copy is being made, and gets on.
-    pub fn is_coming(&self, path: &[u8]) -> bool {
+    /// Whether the copy with this key is being made, and gets on.
+    pub fn is_coming(&self, key: &[u8]) -> bool {
         let work = self.work.lock().unwrap();
-        matches!(work.files.get(path), Some(Making::UnderWay)) && work.progress_at.elapsed() < STUCK_AFTER
+        matches!(work.files.get(key), Some(Making::UnderWay)) && work.progress_at.elapsed() < STUCK_AFTER
     }
 
     fn add_a_thread(self: &Arc<Self>, work: &mut Work) {
@@ -126,8 +127,9 @@ impl Shelf {
         total_bytes: usize,
         demand: Demand,
     ) -> (Vec<Supply>, Vec<u8>) {
-        let found =
-            Vec::from_iter(pieces.iter().map(|piece| self.corpus.find(piece.sample).ok().map(|it| it.1)));
+        let found = Vec::from_iter(
+            pieces.iter().map(|piece| self.corpus.find_at(piece.sample, piece.offset).ok().map(|it| it.1)),
+        );
         for (piece, sample) in pieces.iter().zip(&found) {
             sample
                 .iter()
@@ -164,7 +166,7 @@ impl Shelf {
             return Ok(Supply::Absent);
         }
         let mut work = self.work.lock().unwrap();
-        match work.files.get(sample.path()) {
+        match work.files.get(&*sample.copy_key()) {
             Some(Making::Failed { at, error }) if is_staged && at.elapsed() < STAGE_AGAIN_AFTER => {
                 return Err(ReadError::new(error.recovery, &error.message));
             }
@@ -172,9 +174,9 @@ impl Shelf {
                 return Ok(Supply::Absent);
             }
             Some(Making::UnderWay) => {}
-            _ if !is_staged && work.has_no_room_for(sample.file_bytes()) => return Ok(Supply::Absent),
+            _ if !is_staged && work.has_no_room_for(&sample.copied_bytes()) => return Ok(Supply::Absent),
             _ => {
-                work.files.insert(sample.path().into(), Making::UnderWay);
+                work.files.insert(sample.copy_key().into(), Making::UnderWay);
                 work.queue.push(piece);
                 self.add_a_thread(&mut work);
             }
@@ -187,12 +189,32 @@ impl Shelf {
     /// Deletes the copy that holds this sample, if it has the wrong hash there. Returns whether it had.
     pub fn check(&self, sample: SampleId) -> bool {
         let Ok((label, found)) = self.corpus.find(sample) else { return false };
+        if found.part_in_the_copy().end < label.size && !found.is_dropped() {
+            // No stripe has all of it, so no hash shows which is at fault.
+            self.parts_of(Piece { sample, offset: 0, bytes: label.size })
+                .for_each(|(_, it)| it.delete_copy());
+            return false;
+        }
         let is_damaged = !found.is_dropped()
             && found.hash_by(|offset, into| found.read_copy(offset, into)).is_some_and(|it| it != label.hash);
         if is_damaged {
             found.delete_copy();
         }
         is_damaged
+    }
+
+    /// Cuts the piece where stripes end.
+    pub fn parts_of(
+        &self,
+        Piece { sample, mut offset, bytes }: Piece,
+    ) -> impl Iterator<Item = (Piece, FileSample<'_>)> {
+        let end = offset + bytes;
+        std::iter::from_fn(move || {
+            let found = (offset < end).then(|| self.corpus.find_at(sample, offset).ok())??.1;
+            let bytes = found.part_in_the_copy().end.min(end).checked_sub(offset).filter(|&it| it > 0)?;
+            offset += bytes;
+            Some((Piece { sample, offset: offset - bytes, bytes }, found))
+        })
     }
 
     fn is_stuck(&self) -> bool {
@@ -206,23 +228,23 @@ impl Shelf {
         let next = || self.work.lock().unwrap().next_turn();
         while let Some(turn) = next() {
             let meter = &ProgressMeter::new(&note_progress);
-            let (path, bytes, outcome) = match turn {
+            let (key, bytes, outcome) = match turn {
                 Turn::Wanted(piece) => {
-                    let Ok((_, sample)) = self.corpus.find(piece.sample) else { continue };
-                    (sample.path().to_vec(), sample.file_bytes(), self.make_copy(&sample, piece, meter))
+                    let Ok((_, sample)) = self.corpus.find_at(piece.sample, piece.offset) else { continue };
+                    (sample.copy_key().to_vec(), sample.copied_bytes(), self.make_copy(&sample, piece, meter))
                 }
-                Turn::Ahead(file) => {
-                    let outcome = self.corpus.mirror_if_missing(&file, meter);
-                    (file.path, file.stamp.bytes, outcome)
+                Turn::Ahead(file, bytes) => {
+                    let outcome = self.corpus.mirror_if_missing(&file, bytes.clone(), meter);
+                    (copy_key(&file.path, bytes.start).to_vec(), bytes, outcome)
                 }
             };
             let (mut work, at) = (self.work.lock().unwrap(), Instant::now());
             if matches!(outcome, Err(CorpusError::NoRoomToStage { .. })) {
-                work.no_room_for = Some((at, bytes));
+                work.no_room_for = Some((at, bytes.end - bytes.start));
             }
             match outcome {
-                Ok(()) => work.files.remove(&path),
-                Err(error) => work.files.insert(path, Making::Failed { at, error: error.into() }),
+                Ok(()) => work.files.remove(&key),
+                Err(error) => work.files.insert(key, Making::Failed { at, error: error.into() }),
             };
         }
     }
@@ -247,10 +269,11 @@ impl Work {
         if let Some(piece) = self.queue.pop() {
             return Some(Turn::Wanted(piece));
         }
-        while let Some(file) = self.ahead.pop() {
-            if !self.files.contains_key(&file.path) && !self.has_no_room_for(file.stamp.bytes) {
-                self.files.insert(file.path.clone(), Making::UnderWay);
-                return Some(Turn::Ahead(file));
+        while let Some((file, bytes)) = self.ahead.pop() {
+            let key = copy_key(&file.path, bytes.start).to_vec();
+            if !self.files.contains_key(&key) && !self.has_no_room_for(&bytes) {
+                self.files.insert(key, Making::UnderWay);
+                return Some(Turn::Ahead(file, bytes));
             }
         }
         self.threads -= 1;
@@ -261,7 +284,8 @@ impl Work {
         self.threads == 0
     }
 
-    fn has_no_room_for(&self, bytes: u64) -> bool {
+    fn has_no_room_for(&self, range: &Range<u64>) -> bool {
+        let bytes = range.end - range.start;
         self.no_room_for.is_some_and(|(at, refused)| bytes >= refused && at.elapsed() < MIRROR_AGAIN_AFTER)
     }
 }

@@ -4,6 +4,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
+use super::stripes::Destination;
 use crate::{
     Selection,
     formats::{Conversion, Encoding, Excluded, Extent, ListedFile, Partitioning},
@@ -33,6 +34,8 @@ pub struct Task {
     pub excluded: Option<Excluded>,
     pub max_bad_rows: u64,
     pub purpose: Purpose,
+    /// Empty unless the file is cut.
+    pub stripes: Vec<Destination>,
 }
 
 /// Why a file is read. Its holder keeps a copy in each case.

@@ -7,6 +7,7 @@ use super::{
     link::Guard,
     server::{self, ShareServer},
 };
+use crate::{Manifest, manifest::Origin};
 
 /// A process's view of the senders that share a corpus.
 #[derive(Clone)]
@@ -16,20 +17,43 @@ pub struct Sharing {
     /// This sender's own number among those, unless it only asks.
     pub(super) own: Option<(usize, Arc<server::Holder>)>,
     pub(super) guard: Arc<dyn Guard>,
+    /// The bytes that each sender holds of the sources before this one.
+    loads: Arc<[u64]>,
 }
 
 impl Sharing {
     /// `own` is the number of the sender for which this process answers, and the server by which it does.
     pub fn new(senders: &[String], own: Option<(usize, &ShareServer)>, guard: Arc<dyn Guard>) -> Self {
-        Self { senders: senders.into(), own: own.map(|(number, server)| (number, server.holder())), guard }
+        Self {
+            senders: senders.into(),
+            own: own.map(|(number, server)| (number, server.holder())),
+            guard,
+            loads: vec![0; senders.len()].into(),
+        }
     }
 
     pub fn is_a_sender(&self) -> bool {
         self.own.is_some()
     }
 
-    pub(crate) fn sender_count(&self) -> usize {
-        self.senders.len()
+    pub(crate) fn loads(&self) -> &[u64] {
+        &self.loads
+    }
+
+    /// For the source that follows all of this manifest's. Small sources would otherwise all go to the first sender.
+    #[must_use]
+    pub fn after(&self, manifest: &Manifest) -> Self {
+        match manifest.whole().origin() {
+            Origin::Files(files) => {
+                Self { loads: Deal::of_indexed(files, &self.loads).loads().into(), ..self.clone() }
+            }
+            _ => manifest.whole().parts().iter().fold(self.clone(), |it, part| it.after(&part.manifest)),
+        }
+    }
+
+    /// Returns the view for this source, and moves `sharing` on to the next.
+    pub fn next_for(sharing: &mut Option<Self>, source: &Manifest) -> Option<Self> {
+        sharing.as_mut().map(|it| std::mem::replace(it, it.after(source)))
     }
 
     /// Whether this sender holds the file while none is lost.

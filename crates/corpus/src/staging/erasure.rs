@@ -18,7 +18,7 @@ use rustix::fs::{Advice, fadvise};
 use super::{
     StagingFolder,
     contents::Reading,
-    folder::{entries, is_unfinished, open_erasure_lock},
+    folder::{as_a_stripe, entries, is_unfinished, open_erasure_lock},
     other_copies::{OtherCopies, Version, version_of},
     users,
 };
@@ -142,7 +142,14 @@ impl Erasure {
             on_progress();
             let name = entry?.file_name();
             has_unfinished |= is_unfinished(Path::new(&name));
-            let Some(ranges) = self.ranges.get(&name) else { continue };
+            let stripe = as_a_stripe(Path::new(&name));
+            let of_the_file = stripe.as_ref().and_then(|(whole, _)| self.ranges.get(whole.as_os_str()));
+            let (listed, bytes) = (self.ranges.get(&name), stripe.map_or(0..u64::MAX, |it| it.1));
+            if listed.or(of_the_file).is_none() {
+                continue;
+            }
+            let ranges = listed.into_iter().chain(of_the_file).flatten();
+            let ranges = ranges.map(|it| it.start.max(bytes.start)..it.end.min(bytes.end));
             // Anew, since the folder may be a new one. Without the lock, other jobs only stage more often.
             if !std::mem::replace(&mut is_locked, true)
                 && let Ok(lock) = open_erasure_lock(folder, true)
@@ -153,7 +160,7 @@ impl Erasure {
             let path = folder.join(name);
             let outcome = version_of(&path).and_then(|version| {
                 if self.clean_copies.get(&path) != Some(&version) {
-                    erase(&path, ranges.iter().cloned(), on_progress)?;
+                    erase(&path, ranges, on_progress)?;
                     self.clean_copies.insert(path.clone(), version);
                 }
                 Ok(())

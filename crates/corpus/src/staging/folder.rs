@@ -3,6 +3,7 @@
 use std::{
     fs::{self, TryLockError},
     io::{self, ErrorKind},
+    ops::Range,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -15,7 +16,7 @@ use rustc_hash::FxHashSet;
 use super::{
     contents,
     room::{self, MirrorRoom, free_bytes},
-    users,
+    shortage, users,
 };
 use crate::{
     CorpusError, Location,
@@ -59,6 +60,29 @@ impl StagingFolder {
         self.path.join(format!("{:032x}.{MIRROR_EXTENSION}", file.fingerprint()))
     }
 
+    /// The mirror of a *stripe* is a sparse file that has only these `bytes`, where the original has them.
+    pub fn stripe_of(&self, file: &File, bytes: &Range<u64>) -> PathBuf {
+        if *bytes == (0..file.stamp.bytes) {
+            return self.mirror_of(file);
+        }
+        self.path.join(format!(
+            "{:032x}-{:x}-{:x}.{MIRROR_EXTENSION}",
+            file.fingerprint(),
+            bytes.start,
+            bytes.end
+        ))
+    }
+
+    /// Whether it has a mirror of this stripe, or of the whole file.
+    pub fn has_mirror(&self, file: &File, bytes: &Range<u64>) -> bool {
+        self.stripe_of(file, bytes).exists()
+            || *bytes != (0..file.stamp.bytes) && self.mirror_of(file).exists()
+    }
+
+    pub(super) fn root(&self) -> &Path {
+        root_of(&self.path)
+    }
+
     /// Whether mirrors of so many more bytes fit into their part of the disk, together with those of all other corpora
     /// under the same `--staging`.
     pub fn has_room_for_mirrors(&self, bytes: u64) -> bool {
@@ -73,6 +97,7 @@ impl StagingFolder {
     /// Keeps its mirrors from being replaced by another job's.
     pub fn note_in_use(&self) {
         users::note_in_use(&self.path);
+        shortage::note_root(self.root());
     }
 
     /// Goes by the size. A sender checks each sample's hash as it reads, and never opens a copy that has none.
@@ -196,7 +221,9 @@ impl LockedFolder<'_> {
     /// As [`Self::keep_only`], and also for mirrors.
     pub fn keep_only_copies_of<'f>(&self, staged: &[StagedFile], files: impl Iterator<Item = &'f File>) {
         let wanted: FxHashSet<_> = files.map(|file| self.folder.mirror_of(file)).collect();
-        self.remove_files(MIRROR_EXTENSION, |path| !wanted.contains(path));
+        self.remove_files(MIRROR_EXTENSION, |path| {
+            !wanted.contains(&as_a_stripe(path).map_or(path.into(), |it| it.0))
+        });
         self.keep_only(staged);
     }
 
@@ -258,6 +285,15 @@ pub(super) fn is_unfinished(path: &Path) -> bool {
     path.extension().is_some_and(|it| it == UNFINISHED_EXTENSION)
         && matches!(stem.len(), 16 | 32)
         && stem.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// If the path is that of a stripe's mirror, the one that the whole file's would have, and the stripe's bytes.
+pub(super) fn as_a_stripe(path: &Path) -> Option<(PathBuf, Range<u64>)> {
+    let stem = path.file_name()?.to_str()?.strip_suffix(MIRROR_EXTENSION)?.strip_suffix('.')?;
+    let (whole, (start, end)) =
+        stem.split_once('-').and_then(|(whole, it)| Some((whole, it.split_once('-')?)))?;
+    let bytes = u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?;
+    Some((path.with_file_name(format!("{whole}.{MIRROR_EXTENSION}")), bytes))
 }
 
 pub(super) fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {

@@ -11,6 +11,7 @@ mod mirror;
 mod other_copies;
 mod restore;
 mod room;
+mod shortage;
 mod users;
 mod writer;
 
@@ -18,11 +19,12 @@ pub use aside::Aside;
 pub use erasure::{Erasure, is_zeros};
 pub use folder::{LockedFolder, StagingFolder};
 pub use mirror::{
-    LEAST_FILE_BYTES, LEAST_MIRRORED_BYTES, download_mirror, mirroring, mirroring_as, room_for_mirrors,
+    Draft, LEAST_FILE_BYTES, LEAST_MIRRORED_BYTES, download_mirror, mirroring, mirroring_as, room_for_mirrors,
 };
 pub use restore::restore;
 pub use room::{
     RoomKeeper, StagingDisk, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,
     room_beside_staged_copies, room_for_copies, unstage_for_the_worker,
 };
+pub use shortage::{NeededFile, needed_work, needed_write};
 pub use writer::{FILES_AT_ONCE, stage_file};

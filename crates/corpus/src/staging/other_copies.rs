@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     StagingFolder,
     contents::{self, Mark, Reading, mark_of},
-    folder::{COPY_EXTENSION, MIRROR_EXTENSION, entries},
+    folder::{COPY_EXTENSION, MIRROR_EXTENSION, as_a_stripe, entries},
 };
 use crate::{
     Manifest,
@@ -91,7 +91,11 @@ impl OtherCopies {
         let ranges = if is_own || self.searched.get(list) == Some(&version) {
             Vec::new()
         } else if copy.extension().is_some_and(|it| it == MIRROR_EXTENSION) {
-            let held = dropped.ranges.iter().inspect(|_| on_progress()).filter(|(range, hash)| {
+            let bytes = as_a_stripe(&copy).map_or(0..u64::MAX, |it| it.1);
+            let within = dropped.ranges.iter().filter(|(it, _)| it.start < bytes.end && bytes.start < it.end);
+            let held = within.inspect(|_| on_progress()).filter(|(range, hash)| {
+                // No hash shows whose a part of a sample is.
+                let hash = hash.filter(|_| bytes.start <= range.start && range.end <= bytes.end);
                 hash.is_none_or(|hash| hash_at(&copy, range).map_or(true, |found| found == hash))
             });
             held.map(|(range, _)| range.clone()).collect()

@@ -6,7 +6,9 @@
 
 use std::{
     collections::BTreeMap,
-    fs, mem,
+    fs,
+    io::ErrorKind,
+    mem,
     os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     sync::{Mutex, OnceLock},
@@ -18,17 +20,17 @@ use rustix::fs::{Access, StatVfs, access, fstatvfs};
 
 use super::{
     contents,
-    folder::{COPY_EXTENSION, MIRROR_EXTENSION, StagingFolder, entries, is_unfinished, root_of},
-    users,
+    folder::{COPY_EXTENSION, MIRROR_EXTENSION, StagingFolder, as_a_stripe, entries, is_unfinished, root_of},
+    shortage, users,
 };
 
 /// A disk whose worker is known keeps one byte in so many free. Mirrors are deleted once under half of that is left.
-const BYTES_A_FREE_BYTE: u64 = 10;
+pub(super) const BYTES_A_FREE_BYTE: u64 = 10;
 /// On any other disk, mirrors get one byte in so many. With the usual spare, all workers take three times the corpus.
 const BYTES_A_MIRRORED_BYTE: u64 = 5;
 /// The mirrors of smaller files could use up the inodes before the bytes, and so leave half of those.
 pub(super) const SMALL_FILE_BYTES: u64 = 1 << 20;
-const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(60);
+pub(super) const MEASURE_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 /// What this machine's worker has of one disk. Both are 0 if its folder is on another.
 #[derive(Clone, Copy, Default)]
@@ -57,6 +59,11 @@ fn look_at(disk: &fs::File) -> Option<(StatVfs, Option<WorkerRoom>)> {
     Some((counts, before.into_iter().chain(after).min_by_key(|it| it.lacking_bytes)))
 }
 
+/// What this machine's worker may yet need of the disk of `root`.
+pub(super) fn lacked_by_the_worker(root: &Path) -> u64 {
+    fs::File::open(root).ok().zip(WORKER.get()).map_or(0, |(disk, ask)| ask(&disk).lacking_bytes)
+}
+
 /// Watches the disk of one `--staging` for the worker.
 pub struct RoomKeeper {
     root: PathBuf,
@@ -67,6 +74,7 @@ pub struct RoomKeeper {
 
 impl RoomKeeper {
     pub fn new(root: PathBuf) -> Self {
+        shortage::note_root(&root);
         Self { root, listed: None }
     }
 
@@ -210,7 +218,7 @@ impl MirrorRoom {
             }
             missing == 0 && (bytes == 0 || bytes >= SMALL_FILE_BYTES || counts.f_favail >= counts.f_files / 2)
         };
-        self.look(fits).unwrap_or(false)
+        self.look(fits).unwrap_or(false) && (bytes == 0 || shortage::grant(&self.root, bytes))
     }
 
     pub fn bytes_left(&self) -> u64 {
@@ -250,22 +258,25 @@ struct Mirror {
 impl Mirror {
     /// Returns the bytes that this frees. Readers go to the store for a mirror that is gone.
     fn delete(&self) -> u64 {
-        let freed = fs::remove_file(&self.path).map_or(0, |()| self.bytes);
+        // Machines that share the disk may all be making room at once.
+        let is_gone =
+            fs::remove_file(&self.path).map_or_else(|it| it.kind() == ErrorKind::NotFound, |()| true);
+        let freed = if is_gone { self.bytes } else { 0 };
         _ = self.list.as_ref().map(fs::remove_file);
         freed
     }
 }
 
 #[derive(Default)]
-struct Mirrors {
+pub(super) struct Mirrors {
     /// With the copies that are being written.
-    bytes: u64,
+    pub bytes: u64,
     idle: Vec<Mirror>,
     in_use: Vec<Mirror>,
 }
 
 impl Mirrors {
-    fn under(root: &Path) -> Self {
+    pub fn under(root: &Path) -> Self {
         let mut all = Self::default();
         for folder in entries(root) {
             let (mut found, mut lists) = (Vec::new(), BTreeMap::new());
@@ -289,7 +300,7 @@ impl Mirrors {
     }
 
     /// Begins with those that no process uses, and returns the bytes that it has freed.
-    fn delete(mut self, bytes: u64) -> u64 {
+    pub fn delete(mut self, bytes: u64) -> u64 {
         // Small ones go first, so that little more goes than is needed.
         self.in_use.sort_by_key(|mirror| mirror.bytes);
         let (mut freed, mut mirrors) = (0, self.idle.iter().chain(&self.in_use));
@@ -308,6 +319,7 @@ pub(super) fn is_ours(folder: &Path) -> bool {
 
 /// Goes by the whole name, since a user's own folders may lie under `--staging`.
 fn is_mirror(path: &Path) -> bool {
+    let path = as_a_stripe(path).map_or(path.into(), |(whole, _)| whole);
     let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
     path.extension().is_some_and(|it| it == MIRROR_EXTENSION)
         && stem.len() == 32

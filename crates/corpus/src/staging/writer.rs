@@ -10,7 +10,12 @@ use rayon::prelude::*;
 use reshuffle_compression::{MAX_SAMPLE_BYTES, compress, compressor, may_be_compressed};
 use reshuffle_folder::create_anew;
 
-use super::{contents, erasure::make_erasable, folder::LockedFolder};
+use super::{
+    contents,
+    erasure::make_erasable,
+    folder::LockedFolder,
+    shortage::{NeededFile, needed_write},
+};
 use crate::{
     CorpusError,
     formats::{self, Context, Extent, FormatError, Found, Input, OnSample, Sink},
@@ -43,8 +48,10 @@ pub fn stage_file(
     let (name, unfinished) = (input.source.name(&input.file.path), folder.unfinished_path());
     let failed = |cause: io::Error| folder.write_error(&name, cause);
     let mut write_and_rename = || {
-        let file = create_anew(&unfinished, 0o600).inspect(make_erasable).map_err(failed)?;
-        let mut file = BufWriter::with_capacity(1 << 20, file);
+        let file = needed_write(&unfinished, || create_anew(&unfinished, 0o600))
+            .inspect(make_erasable)
+            .map_err(failed)?;
+        let mut file = BufWriter::with_capacity(1 << 20, NeededFile(&file, &unfinished));
         let mut list = contents::List::new(contents::Reading::of(input.file, context, &compressor()));
         let on_sample = &mut |sample| {
             list.add(&sample);
@@ -54,8 +61,7 @@ pub fn stage_file(
             write_copy(input, context, &mut |bytes| file.write_all(bytes).map_err(failed), on_sample)?;
         if is_wanted(&staged.copy) {
             let (path, draft) = (folder.folder.path_of(&staged.copy), folder.unfinished_path());
-            create_anew(&draft, 0o600)
-                .and_then(|mut it| it.write_all(&list.bytes))
+            needed_write(&draft, || create_anew(&draft, 0o600)?.write_all(&list.bytes))
                 .and_then(|()| fs::rename(&draft, contents::path_beside(&path, input.file)))
                 .inspect_err(|_| _ = fs::remove_file(&draft))
                 .and_then(|()| file.flush())

@@ -10,10 +10,12 @@ use std::{
 
 use md5::{Digest, Md5};
 use reshuffle_corpus::{
-    CorpusError, Duplex, Edition, Guard, IndexOptions, Location, Manifest, Patience, ShareServer, Sharing,
-    Strays, check_files_among, index, manifest_cache, open_among, stage, staging_path, store_bytes,
-    store_requests, take_up_share,
+    CorpusError, Duplex, Edition, Erasure, Guard, IndexOptions, Location, Manifest, NamedSource, Patience,
+    ShareServer, ShareSizes, Sharing, Sources, Strays, check_files_among, index, manifest_cache, open_among,
+    stage, staging_path, store_bytes, store_requests, take_up_share,
 };
+use reshuffle_plan::Label;
+use reshuffle_samples::{Corpus, Demand};
 use reshuffle_vetting::vetter;
 
 use crate::support::*;
@@ -268,5 +270,118 @@ fn nobody_waits_for_another_sender_in_a_shared_folder() {
         let label = &labels(&manifest)[0];
         assert_eq!(blake3::hash(&read(&*opened, label).unwrap()), label.hash);
         assert!(draft.exists());
+    });
+}
+
+/// One shard that four senders cut into stripes, of which each but the last ends inside a sample.
+fn put_one_large_shard(corpus: &Fixture) {
+    corpus.put("all.tar", tar_of(0, 41, 500_000));
+}
+
+fn open_all(senders: &[Sender], corpus: &Fixture, manifest: &Manifest) -> Vec<Arc<dyn Corpus>> {
+    let open = |it: &Sender| open_among(Some(&it.sharing), &corpus.location, manifest.clone(), &it.staging);
+    senders.iter().map(|it| open(it).unwrap()).collect()
+}
+
+fn stripe_on(sender: &Sender) -> PathBuf {
+    let [stripe] = <[_; 1]>::try_from(copies_in(&sender.staging)).unwrap();
+    stripe
+}
+
+#[test]
+fn the_stripes_of_a_large_shard_are_kept_by_all_senders_as_one_reads_it() {
+    in_s3(|corpus| {
+        put_one_large_shard(&corpus);
+        for is_compared in [false, true] {
+            let senders = senders(&corpus, 4);
+            let manifest = match is_compared {
+                true => Some(index_as_a_folder(&corpus))
+                    .inspect(|it| _ = check_by(&senders[2], &corpus, it).unwrap()),
+                false => index_by(&senders[2], &corpus).ok(),
+            };
+            for sender in &senders {
+                let written = fs::read(stripe_on(sender)).unwrap().into_iter().filter(|&it| it != 0).count();
+                assert!((4_900_000..5_200_000).contains(&written), "{written}");
+            }
+            assert_all_is_read_from_copies(&senders, &corpus, &manifest.unwrap());
+            senders.iter().for_each(|it| fs::remove_dir_all(&it.staging).unwrap());
+        }
+    });
+}
+
+#[test]
+fn a_stripe_is_downloaded_by_its_holder_and_again_once_it_is_damaged() {
+    in_s3(|corpus| {
+        put_one_large_shard(&corpus);
+        let (manifest, senders) = (corpus.index().unwrap(), senders(&corpus, 4));
+        let opened = open_all(&senders, &corpus, &manifest);
+        opened.iter().for_each(|it| it.expect_reads(Demand::Most));
+        let is_wrong = |label: &Label| blake3::hash(&read(&*opened[0], label).unwrap()) != label.hash;
+        assert!(!labels(&manifest).iter().any(is_wrong));
+        for sender in &senders {
+            // Its last samples, of which one goes on in the next stripe.
+            let (stripe, mut bytes) = (stripe_on(sender), fs::read(stripe_on(sender)).unwrap());
+            let end = bytes.len();
+            bytes[end - 2000] ^= 1;
+            fs::write(stripe, bytes).unwrap();
+            let damaged = labels(&manifest).into_iter().find(is_wrong).unwrap();
+            assert!(opened[0].changed(&damaged).is_transient());
+            assert!(!labels(&manifest).iter().any(is_wrong));
+        }
+    });
+}
+
+#[test]
+fn dropped_samples_are_erased_in_every_stripe_under_any_version_of_their_shard() {
+    in_s3(|corpus| {
+        put_one_large_shard(&corpus);
+        for is_of_the_folder in [false, true] {
+            _ = fs::remove_file(corpus.manifest_path());
+            let senders = senders(&corpus, 4);
+            let own = index_by(&senders[0], &corpus).unwrap();
+            let (manifest, mut erasure) =
+                (if is_of_the_folder { index_as_a_folder(&corpus) } else { own }, Erasure::default());
+            labels(&manifest).iter().for_each(|it| erasure.add(&manifest, it.sample).unwrap());
+            let roots = Vec::from_iter(senders.iter().map(|it| it.staging.parent().unwrap().to_owned()));
+            assert!(erasure.sweep(&roots, &|| ()).is_empty());
+            assert!(senders.iter().all(|it| fs::read(stripe_on(it)).unwrap().iter().all(|&it| it == 0)));
+            // Another job still reads them.
+            let opened = open_all(&senders, &corpus, &manifest);
+            assert!(
+                labels(&manifest).iter().all(|it| blake3::hash(&read(&*opened[0], it).unwrap()) == it.hash)
+            );
+            senders.iter().for_each(|it| fs::remove_dir_all(&it.staging).unwrap());
+        }
+    });
+}
+
+#[test]
+fn shards_of_few_samples_are_looked_for_where_indexing_has_kept_them() {
+    in_s3(|corpus| {
+        (0..24).for_each(|number| corpus.put(format!("{number}.tar"), tar_of(number, 2, 200_000)));
+        let senders = senders(&corpus, 3);
+        assert_all_is_read_from_copies(&senders, &corpus, &index_by(&senders[0], &corpus).unwrap());
+    });
+}
+
+#[test]
+fn sources_of_one_file_each_are_staged_by_all_senders() {
+    in_s3(|mut corpus| {
+        let source = |number| {
+            corpus.put(format!("s{number}/a.tar.gz"), gzip(tar_of(number, 10, 10_000)));
+            NamedSource::new(&format!("s{number}"), corpus.name(&format!("s{number}")).parse().unwrap())
+                .unwrap()
+        };
+        corpus.location = Location::Mixture(Sources::new((0..6).map(source).collect()).unwrap());
+        let senders = senders(&corpus, 3);
+        let manifest = index_by(&senders[0], &corpus).unwrap();
+        assert_all_is_read_from_copies(&senders, &corpus, &manifest);
+        let shares = &ShareSizes::of_manifest(&corpus.location, &manifest, 3).0[2];
+        for (sender, share) in senders.iter().zip(shares) {
+            let folders = fs::read_dir(sender.staging.parent().unwrap()).unwrap();
+            let copies = Vec::from_iter(folders.flat_map(|it| copies_in(&it.unwrap().path())));
+            assert_eq!(copies.len(), 2);
+            assert_eq!(copies.iter().map(|it| it.metadata().unwrap().len()).sum::<u64>(), share.staged_bytes);
+        }
     });
 }

@@ -1,0 +1,134 @@
+//! While one sender reads a file that is cut into stripes, it passes each to its holder, which keeps it as a mirror.
+
+use std::{
+    io,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
+
+use super::{
+    Guard,
+    link::{Hello, Link, Request},
+    task::Method,
+};
+use crate::{
+    CorpusError,
+    formats::Input,
+    source::File,
+    staging::{Draft, LockedFolder},
+};
+
+const PIECE_BYTES: usize = 1 << 20;
+
+/// A stripe's bytes, and its holder's address unless that is the sender which reads the file.
+pub type Destination = (Range<u64>, Option<String>);
+
+/// An offset, and how many bytes follow. `None` ends a stripe that is whole, and is answered once it has its name.
+type Frame = Option<(u64, usize)>;
+
+pub struct Spreading<'a> {
+    pub method: &'a Method,
+    /// The file as the manifest has it.
+    pub indexed: &'a File,
+    pub folder: Option<&'a LockedFolder<'a>>,
+    pub guard: &'a Arc<dyn Guard>,
+}
+
+enum Keeper<'a> {
+    Unopened,
+    Here(Draft<'a>),
+    There(Link),
+    /// It is whole, or will have no mirror.
+    Ended,
+}
+
+impl<'a> Spreading<'a> {
+    /// Nothing depends on a mirror, so a stripe whose holder fails or has no room is left out.
+    pub fn while_reading<T>(
+        &self,
+        stripes: &[Destination],
+        input: Input,
+        read: impl FnOnce(Input) -> Result<T, CorpusError>,
+    ) -> Result<T, CorpusError> {
+        // With each comes the end of what it has got without a gap.
+        let keepers = Mutex::new(Vec::from_iter(stripes.iter().map(|it| (Keeper::Unopened, it.0.start))));
+        let pass_on = |offset: u64, bytes: &[u8]| {
+            for (stripe, (keeper, whole_to)) in stripes.iter().zip(keepers.lock().unwrap().iter_mut()) {
+                let (start, end) =
+                    (offset.max(stripe.0.start), stripe.0.end.min(offset + bytes.len() as u64));
+                if start >= end {
+                    continue;
+                }
+                if let Keeper::Unopened = keeper {
+                    *keeper = self.open(stripe).unwrap_or(Keeper::Ended);
+                }
+                *whole_to = if start <= *whole_to { end.max(*whole_to) } else { *whole_to };
+                let written = keeper.write(start, &bytes[(start - offset) as usize..(end - offset) as usize]);
+                // A large file may take longer than a link stays open.
+                if written.is_err() || *whole_to == stripe.0.end {
+                    _ = written.and_then(|()| keeper.finish());
+                    *keeper = Keeper::Ended;
+                }
+            }
+        };
+        let outcome = read(Input { on_read: Some(&pass_on), ..input })?;
+        keepers.into_inner().unwrap().iter_mut().for_each(|(keeper, _)| _ = keeper.finish());
+        Ok(outcome)
+    }
+
+    fn open(&self, (bytes, address): &Destination) -> Option<Keeper<'a>> {
+        let Some(address) = address else {
+            return begin(self.indexed, bytes, self.folder?).map(Keeper::Here);
+        };
+        let mut link = Link::dial(address, &**self.guard, &Hello::new(None)).ok()?;
+        let (method, file) = (self.method.clone().into(), self.indexed.clone());
+        link.send(&Request::Keep { method, file, bytes: bytes.clone() }).ok()?;
+        link.receive::<bool>().ok()?.then_some(Keeper::There(link))
+    }
+}
+
+impl Keeper<'_> {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        match self {
+            Self::Here(draft) => draft.write(offset, bytes),
+            Self::There(link) => (bytes.chunks(PIECE_BYTES).zip((offset..).step_by(PIECE_BYTES)))
+                .try_for_each(|(piece, offset)| link.send_with::<Frame>(&Some((offset, piece.len())), piece)),
+            Self::Unopened | Self::Ended => Ok(()),
+        }
+    }
+
+    fn finish(&mut self) -> io::Result<()> {
+        match self {
+            Self::Here(draft) => draft.finish(),
+            Self::There(link) => link.send::<Frame>(&None).and_then(|()| link.receive()),
+            Self::Unopened | Self::Ended => Ok(()),
+        }
+    }
+}
+
+/// `None` if the stripe has a mirror, or no room for one.
+fn begin<'a>(file: &'a File, bytes: &Range<u64>, folder: &'a LockedFolder) -> Option<Draft<'a>> {
+    let is_missing =
+        bytes.start < bytes.end && bytes.end <= file.stamp.bytes && !folder.folder.has_mirror(file, bytes);
+    is_missing.then(|| Draft::begin(file, bytes.clone(), folder).ok()).flatten()
+}
+
+/// The holder's side of [`Request::Keep`]. It breaks off once it `is_closed`.
+pub fn keep(
+    link: &mut Link,
+    file: &File,
+    stripe: &Range<u64>,
+    folder: Option<&LockedFolder>,
+    is_closed: impl Fn() -> bool,
+) -> io::Result<()> {
+    let draft = folder.and_then(|folder| begin(file, stripe, folder));
+    link.send(&draft.is_some())?;
+    let Some(draft) = draft else { return Ok(()) };
+    while let Some((offset, length)) = link.receive::<Frame>()? {
+        if is_closed() || !stripe.contains(&offset) || length as u64 > stripe.end - offset {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        draft.write(offset, &link.receive_bounded(length)?)?;
+    }
+    draft.finish().and_then(|()| link.send(&()))
+}
