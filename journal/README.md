@@ -206,6 +206,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [The store in a job's whole life](the-store-in-a-whole-life.md)
 - [Scattered reads of a store](scattered-reads-of-a-store.md)
 - [Stripes of one large file](stripes-of-one-large-file.md)
+- [Passing the manifest on](passing-the-manifest-on.md): from sender to sender, so that one machine lists the corpus
 
 ## Python and the frameworks
 

@@ -58,28 +58,19 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `bursts_that_are_taken_back_from_a_relay_count_as_link_bytes` | A relay counts a burst only as it passes it on, and [its lag](credits-from-relays.md#the-design) is that of its median worker. It showed in 4 of about 8,000 simulated jobs with slow ports. No fix was tried. |
 | `a_sender_that_has_all_of_a_pass_gets_the_whole_cap` | `LEAST_WEIGHT` leaves each an eighth of the busiest one's share, for fetches. Reads then waited up to 62 ms longer than the judge allows. No fix was tried. |
 | `a_read_that_has_waited_for_its_round_is_left_to_the_stream` | Five workers each fetched the first sample of the last round, for which a `Locate` was waiting, as they turned to that round. It was traced no further. |
-| `test_one_file_that_only_all_disks_together_can_hold_is_read_once` | A file has one holder, and [a mirror is a whole file](mirrors-that-give-way.md). |
 | `test_scattered_samples_are_read_in_ranges_with_no_room_for_mirrors` | Workers fetch those samples by id, and [only mirrors turn that into ranges](the-store-in-a-whole-life.md#what-is-left). |
 | `test_a_late_change_sends_no_sample_again_that_a_peer_holds` | A sample's keeper is [found by the present mixes](mixes.md#what-is-left). No fix was tried. |
 | `test_a_replacement_at_another_address_takes_over_a_standby_master` | [No list of masters may grow](masters-are-not-replenished.md) while a folder's list shows that a launch has stopped. |
 | `test_a_launch_outlasts_a_machine_that_freezes_in_a_rendezvous` | The head's agent waits 60 s for the frozen one, and then [fails, as it does with no `run`](hours-of-churn.md). |
-| `test_a_launch_begins_though_a_sender_that_shares_its_staging_folder_loses_the_store` | The folder's lock is held across waits for the store, and the head needs it. The head's clocks start only once it is prepared. |
 | `test_senders_stay_when_the_head_restarts_while_they_index` | `prepare_or_withdraw` takes a new head's "not yet" for a dismissal. |
 | `test_senders_stay_when_the_store_throttles_the_start_of_a_relaunch` | One probe of 5 s decides who sends, even for machines that hold their shares. |
 | `test_with_a_manifest_a_new_machine_takes_over_the_share_of_the_one_that_it_replaces` | `add_none_on_a_resume` bars every machine that was no sender before. |
-| `test_sources_of_one_file_each_are_divided_among_the_senders` | Each source has its own `Deal`, which begins with no load on any sender. |
 | `test_a_launch_whose_store_has_answered_its_probes_waits_out_an_outage` | The probe goes past the `Retrier`, which so takes the store for one that has never answered. |
 | `test_a_passing_error_with_status_400_is_tried_again` | `Failure` goes by the status, which is 400, and not by the code. |
 | `test_a_reply_that_breaks_off_goes_on_with_renewed_keys` | `object_store` resumes a body by itself, outside the `Retrier`, which alone renews a login. |
 | `test_an_upload_that_keeps_flowing_may_outlast_the_read_timeout` | The read timeout runs until the reply's headers, and so covers the upload. |
-| `test_mirrors_leave_room_for_a_checkpoint_under_a_quota` | `MirrorRoom` goes only by `statvfs`, and `EDQUOT` frees nothing. |
-| `test_mirrors_give_way_to_the_manifest_of_a_first_launch` | Room is freed by a look every 200 ms. A write that finds none deletes no mirror, and is not tried again. |
-| `test_a_job_goes_on_though_a_damaged_mirror_cannot_be_deleted` | `delete_copy` ignores its failure, so the bad copy is served for ever. |
 | `test_a_machine_on_a_slow_link_joins_a_relaunch_after_a_large_takedown` | A machine's first message has the whole record, and `HeadLink::poll` begins it again after 5 s with no answer. |
 | `test_the_head_does_not_get_a_large_takedown_from_every_machine` | The head unpacks each machine's list on the thread that sends its heartbeats. The test shows only that each sends one. |
-| `test_senders_that_share_a_staging_folder_stage_side_by_side` | `stage` holds the folder's exclusive lock for a whole share. |
-| `test_senders_divide_the_check_of_a_corpus_that_was_indexed_before_its_upload` | `read_and_compare` is not given the launch's shares, and keeps nothing. |
-| `test_shards_of_a_few_samples_are_read_from_the_store_once` | Such shards have no tallies, so senders deal them otherwise than indexing did. |
 | `test_requests_to_a_web_server_do_not_grow_with_the_senders` | Each sender's machine lists the whole corpus. |
 | `test_the_replacement_of_a_masters_machine_does_not_read_the_whole_store` | `keep_manifest_late` indexes anew, though other machines have the manifest. |
 | `test_a_sender_of_several_sources_keeps_to_one_limit_on_requests` | Each `Objects` has its own `RequestLimiter` and pool. |

@@ -2,17 +2,16 @@
 
 import collections
 import shutil
-import threading
 import time
 
 import pytest
 
-from cluster import GaveUp, wait_until
-from counted_bucket import SHARD_OF, Port, random_rows
+from cluster import wait_until
+from counted_bucket import Port
 from launches import finish, train
 from open_bugs import bug_shows
 from test_automatic_senders import AUTO, have_senders
-from test_open_stores import await_commands, error, is_for_samples, sources
+from test_open_stores import error, is_for_samples
 from test_shares import small_disk  # noqa: F401
 from test_store_passes import HOSTS, is_from, job  # noqa: F401
 from web_store import serving
@@ -90,50 +89,6 @@ def test_with_a_manifest_a_new_machine_takes_over_the_share_of_the_one_that_it_r
     rows.train(1)
     with bug_shows():
         assert have_senders(rows.machines) == [True] * len(HOSTS)
-
-
-def test_senders_that_share_a_staging_folder_stage_side_by_side(rows):
-    def hold_until_all_read(request):
-        if is_for_samples(request) and not is_over.is_set():
-            readers.add(host_of(request))
-            if len(readers) < len(HOSTS):
-                is_over.wait(15)
-            is_over.set()
-
-    flags, readers, is_over = rows.manifest(), set(), threading.Event()
-    rows.store.answer = hold_until_all_read
-    rows.launch(*AUTO, *flags, "--staging", rows.site.folder / "shared", **ROOMY)
-    rows.train(0)
-    assert all(have_senders(rows.machines))
-    with bug_shows():
-        assert readers == set(HOSTS)
-
-
-def test_a_launch_begins_though_a_sender_that_shares_its_staging_folder_loses_the_store(rows):
-    def fail_the_first_to_stage(request):
-        if is_from("c", request):
-            return (500, b"", {}) if is_for_samples(request) else None
-        if "list-type" in request.query and "max-keys" not in request.query:
-            time.sleep(1.5)
-        return None
-
-    flags = rows.manifest()
-    rows.store.answer = fail_the_first_to_stage
-    rows.launch(*AUTO, *flags, "--staging", rows.site.folder / "shared", **ROOMY)
-    with bug_shows(GaveUp):
-        rows.train(0)
-
-
-def test_sources_of_one_file_each_are_divided_among_the_senders(rows):
-    rows.corpus = None
-    rows.objects.clear()
-    rows.objects |= {f"s{it}/a.jsonl": SHARD_OF["jsonl"](random_rows(it, 1)) for it in range(8)}
-    read = count_bytes_by_host(rows.store)
-    rows.launch(*AUTO, *sources(8), "--readers", 8, **ROOMY)
-    await_commands(rows.machines)
-    assert read.total() >= sum(map(len, rows.objects.values()))
-    with bug_shows():
-        assert max(read.values()) <= read.total() / 2, read
 
 
 def test_requests_to_a_web_server_do_not_grow_with_the_senders(rows):

@@ -394,8 +394,27 @@ def test_one_file_that_only_all_disks_together_can_hold_is_read_once(job):
     job.use_shards("tar", [64])
     job.launch("--senders", 4, *PEERS)
     job.train(0)
-    with bug_shows():
-        job.assert_read_once()
+    job.assert_read_once()
+
+
+@pytest.mark.parametrize("has_a_manifest", [False, True])
+def test_a_coded_job_reads_very_uneven_shards_once(job, has_a_manifest):
+    job.use_shards("tar", [60, 12, 8])
+    job.launch("--senders", 4, *RELAY, *(job.manifest() if has_a_manifest else ()))
+    job.train(0, 1, 2)
+    finish(job.machines)
+    job.assert_read_once()
+    assert not any(GOES_BACK in machine.log.read_text() for machine in job.machines)
+
+
+@pytest.mark.slow
+def test_a_lost_sender_of_one_large_file_adds_only_its_share(job):
+    job.use_shards("tar", [300])
+    job.launch("--senders", 4, *RELAY, slices=5.5)
+    job.train(0)
+    job.machines[2].nodes()["sender"].send_signal(signal.SIGSTOP)
+    job.train(1, 2, 3)
+    job.assert_read_once(shares_more=1)
 
 
 @pytest.mark.slow

@@ -186,6 +186,13 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Lists of splits that were typed otherwise were passed over](corpus/lists-that-were-typed-otherwise.md)
 - [Links let held-out files into training](corpus/links-let-held-out-files-in.md)
 - [Signed beside unsigned token files were logged as signed](corpus/mixed-token-types-were-logged-as-signed.md)
+- [Every sender read all of a copied corpus](corpus/every-sender-read-a-copied-corpus.md)
+- [Senders waited for a shared staging folder](corpus/senders-waited-for-a-shared-folder.md)
+- [Mirrors took room that a job needed](corpus/mirrors-took-room-that-a-job-needed.md)
+- [A damaged mirror that could not be deleted stopped the job](corpus/a-damaged-mirror-could-not-be-deleted.md)
+- [Sources of one file all went to the first sender](corpus/sources-all-went-to-the-first-sender.md)
+- [Shards of few samples were mirrored on the wrong senders](corpus/shards-of-few-samples-were-read-twice.md)
+- [Very uneven shards were read twice](corpus/uneven-shards-were-read-twice.md)
 - [Ordinary servers were refused](corpus/ordinary-servers-were-refused.md)
 - [Two overlapping runs of `index` lost the manifest that they replaced](corpus/overlapping-indexing-lost-a-manifest.md)
 - [The guide said that compression never changes slices](corpus/the-guide-on-gzipped-shards.md)

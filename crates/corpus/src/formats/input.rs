@@ -34,11 +34,21 @@ pub struct Input<'a> {
     pub is_in_question: Option<&'a AtomicBool>,
     pub on_read: Option<OnRead<'a>>,
     pub reads_ahead: bool,
+    /// Its bytes go on to other machines, so they should come one after another, and not all at the end.
+    pub is_passed_on: bool,
 }
 
 impl<'a> Input<'a> {
     pub fn new(source: &'a dyn Source, file: &'a File, meter: &'a ProgressMeter<'a>) -> Self {
-        Self { source, file, meter, is_in_question: None, on_read: None, reads_ahead: true }
+        Self {
+            source,
+            file,
+            meter,
+            is_in_question: None,
+            on_read: None,
+            reads_ahead: true,
+            is_passed_on: false,
+        }
     }
 
     /// For a reader that may stop early. It asks a store for nothing before that is needed.

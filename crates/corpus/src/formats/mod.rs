@@ -44,7 +44,7 @@ pub use input::{Input, read_pieces};
 pub use mds_index::{ListedFile, MdsIndex};
 pub use named_hash::Hash as NamedHash;
 pub use parquet::summary as parquet_summary;
-pub use ranges::{Ranges, STORE_GAP_BYTES, requests_for, try_to_join};
+pub use ranges::{REQUEST_BYTES, Ranges, STORE_GAP_BYTES, requests_for, try_to_join};
 pub use schema::{Conflict, Conversion, Conversions, RowSchema, SharedSchema, conversion_hash};
 pub use sink::{Extent, InPlace, OnSample, Sink};
 pub use tar_end::{TarEnd, UsualEnds};

@@ -8,7 +8,7 @@ use std::{
     io::{self, BufRead, Read},
     ops::Range,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -23,6 +23,8 @@ pub const STORE_GAP_BYTES: u64 = 4 << 20;
 /// A disk reads whole pages anyway.
 const DISK_GAP_BYTES: u64 = 4 << 10;
 const MOST_REQUESTS_A_FILE: usize = 32;
+/// A file that is passed on has two requests in flight, and as many more as it gets through in this time.
+const PASSED_ON_AHEAD: Duration = Duration::from_millis(250);
 /// The memory for requests whose bytes are not needed yet, over all files. Each file may have one request on top.
 const READ_AHEAD_BYTES: u64 = 512 << 20;
 /// The first request for a footer takes one byte in so many of its file.
@@ -55,6 +57,7 @@ pub struct Ranges<'a> {
     held_at: u64,
     /// Where [`BufRead`] goes on.
     position: u64,
+    began_at: Instant,
 }
 
 struct Request {
@@ -69,7 +72,8 @@ impl<'a> Ranges<'a> {
     pub fn new(input: Input<'a>, wanted: impl IntoIterator<Item = Range<u64>>) -> Self {
         OPEN_READERS.fetch_add(1, Relaxed);
         let (planned, begun, held) = Default::default();
-        let mut ranges = Self { input, planned, begun, held, held_at: 0, position: 0 };
+        let mut ranges =
+            Self { input, planned, begun, held, held_at: 0, position: 0, began_at: Instant::now() };
         ranges.announce(wanted);
         ranges
     }
@@ -195,6 +199,16 @@ impl<'a> Ranges<'a> {
         }
     }
 
+    /// Requests that share a full port all end together.
+    fn most_requests(&self) -> usize {
+        if !self.input.is_passed_on {
+            return MOST_REQUESTS_A_FILE;
+        }
+        let ahead_bytes =
+            self.held_range().end as f64 * PASSED_ON_AHEAD.div_duration_f64(self.began_at.elapsed());
+        ((ahead_bytes / REQUEST_BYTES as f64) as usize).saturating_add(2).min(MOST_REQUESTS_A_FILE)
+    }
+
     /// Fills this file's even share of the memory. The first request needs none, so no file waits for another.
     fn begin_requests(&mut self) {
         let Some(store) = self.input.store() else { return };
@@ -202,7 +216,7 @@ impl<'a> Ranges<'a> {
         while let Some(range) = self.planned.front().cloned() {
             let bytes = range.end - range.start;
             let own_bytes: u64 = self.begun.iter().map(Request::bytes).sum();
-            let is_within_share = self.begun.len() < MOST_REQUESTS_A_FILE && own_bytes + bytes <= share;
+            let is_within_share = self.begun.len() < self.most_requests() && own_bytes + bytes <= share;
             let reserve = |all: u64| {
                 let fits = is_within_share && all + bytes <= READ_AHEAD_BYTES;
                 (fits || self.begun.is_empty() && self.held.is_empty()).then_some(all + bytes)

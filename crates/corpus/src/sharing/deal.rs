@@ -5,12 +5,14 @@ use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
-use crate::{Format, file_kind::FileKind, manifest::Files, source::File};
+use crate::{Format, file_kind::FileKind, formats::REQUEST_BYTES, manifest::Files, source::File};
 
 /// A sender's files are cut once it has over one byte in so many more than the mean.
 const BYTES_AN_EXCESS_BYTE: u64 = 8;
 /// A smaller stripe is not worth a request.
 const LEAST_STRIPE_BYTES: u64 = 4 << 20;
+/// A sender has several, so that the others can divide them if it is lost.
+const MOST_STRIPES_A_SENDER: u64 = 16;
 
 /// Each shard, from the largest down, goes to the sender with the fewest bytes so far. Other files go by a hash of their
 /// path. A lost sender's files are spread over the rest by rendezvous hashing, so no other file moves.
@@ -31,6 +33,16 @@ pub struct Stripe {
     pub bytes: Range<u64>,
     /// While it is live.
     pub holder: usize,
+}
+
+impl Stripe {
+    fn divided(&self, least_bytes: u64) -> impl Iterator<Item = Self> {
+        let (&Self { bytes: Range { start, end }, holder }, length) =
+            (self, self.bytes.end - self.bytes.start);
+        let count = (length / least_bytes).max(1);
+        let edge = move |number| if number == count { end } else { start + number * (length / count) };
+        (0..count).map(move |number| Self { bytes: edge(number)..edge(number + 1), holder })
+    }
 }
 
 impl Deal {
@@ -78,8 +90,8 @@ impl Deal {
             }
             if !cut.is_empty() {
                 cut.push(Stripe { bytes: 0..end, holder: reader });
-                cut.reverse();
-                stripes.insert(path, cut);
+                let least_bytes = (mean / MOST_STRIPES_A_SENDER).max(REQUEST_BYTES);
+                stripes.insert(path, cut.iter().rev().flat_map(|it| it.divided(least_bytes)).collect());
             }
         }
     }
@@ -200,6 +212,16 @@ mod tests {
             let mean = bytes.iter().sum::<u64>() / senders as u64;
             assert!(bytes == deal.loads() && bytes.iter().all(|&it| it <= mean + mean / 8), "{bytes:?}");
         }
+    }
+
+    #[test]
+    fn a_lost_senders_stripes_are_spread_over_the_others() {
+        let only = file("all.tar", 1 << 36);
+        let (deal, mut bytes) = (Deal::new([&only].into_iter(), Format::Auto, &[0; 9]), [0; 9]);
+        for Stripe { bytes: range, .. } in deal.stripes_of(&only) {
+            bytes[deal.holder_at(&only.path, range.start, |it| it != 3).unwrap()] += range.end - range.start;
+        }
+        assert!(bytes[3] == 0 && bytes.iter().all(|&it| it <= only.stamp.bytes / 9 * 7 / 5), "{bytes:?}");
     }
 
     #[test]

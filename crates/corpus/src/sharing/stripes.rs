@@ -71,7 +71,7 @@ impl<'a> Spreading<'a> {
                 }
             }
         };
-        let outcome = read(Input { on_read: Some(&pass_on), ..input })?;
+        let outcome = read(Input { on_read: Some(&pass_on), is_passed_on: true, ..input })?;
         keepers.into_inner().unwrap().iter_mut().for_each(|(keeper, _)| _ = keeper.finish());
         Ok(outcome)
     }
