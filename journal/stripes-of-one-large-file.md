@@ -49,3 +49,38 @@ These were found by reading the code. Beyond the benchmark and that one test, no
 - It covers only plain tars, and the simulation has no stripes.
 
 A next attempt should find the cause of the slow download first. It should then make stripes of a fixed size, many for each sender, dealt like shards. Each could be sent as soon as it has come, and would move to another holder by itself.
+
+## The second attempt
+
+Very uneven shards cost a job of nine machines 1.7 passes. So the aim is now one pass, and speed comes second.
+
+**One sender still indexes the whole file, and passes its bytes to the holders of its stripes** (`corpus/src/sharing/stripes.rs`). Nothing is guessed, the manifest is a single reader's, and token files work as tars do.
+
+- The deal stays as it was, unless a sender is over an eighth above the mean. The ends of its shards then fill up those under the mean. Each holder gets up to 16 stripes, which move one by one if it is lost.
+- A stripe is a plain range of bytes, with no overlap. A sample that crosses an edge is read in parts, from both holders. Reading such samples from the store would have been simpler, but a job with room for all mirrors would then need the store in every epoch.
+- A stripe's name begins with that of the whole mirror, so a drop finds it by name. Under another version of the shard, a part of a sample has no hash to go by, and is erased anyway.
+- A whole mirror from an earlier launch serves for any stripe.
+
+### Figures
+
+`benchmarks/cold_start --loaders client --machines 9 --mb 600 --port-mbit 200`, with 4.9 slices of disk and no manifest. All nine machines ran on three cores of a busy computer. The largest shard has half of the corpus at `--sigma 2.5`, and 62% at `--sigma 3`.
+
+| | runs | passes | requests a MB | epoch 0 ends, s |
+|---|---|---|---|---|
+| `--sigma 3`, before | 3, in turn | 1.62 | 0.32 | 25.2, 24.6, 23.0 |
+| in stripes | | **1.00** | 0.24 | 21.3, 21.3, 21.3 |
+| WebDataset | | 1.00 | 0.11 | 22.9, 23.0, 21.8 |
+| `--sigma 2.5`, before | 1 | 1.50 | 0.29 | 20.6 |
+| in stripes, 32 requests at once | 1 | 1.00 | 0.24 | 26.3 |
+| in stripes, as they come | 1 | 1.00 | 0.24 | 17.6 |
+| the same under `relay`, three epochs, before | 1 | 1.82 | 7.8 | 71.3 |
+| in stripes | 1 | **1.00** | **0.24** | 73.8 |
+
+**The first version was slower than reading the store twice.** We had assumed that passing on would overlap with reading. But 32 requests that share a full port all end together: the store was done after 13.7 s, and the stripes then took 10 s more.
+A file that is passed on now has two requests in flight, and as many more as it gets through in a quarter of a second.
+
+### What is left
+
+- With no manifest, a large file still comes through one port.
+- A staged copy is not cut, so one large compressed shard or table must fit on one disk.
+- Shares are equal, whatever the disks' sizes. A launch only chooses which machines get one.
