@@ -58,12 +58,14 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [TCP on many threads](tcp-on-many-threads.md): lent sockets, records in place, and blocks of one frame
 - [Vouchers](vouchers.md): checking a peer's labels without the manifest
 - [Slow owners](slow-owners.md): when senders take over under `peers`
+- [Every verdict on a peer lapses](verdicts-on-peers.md): the list, and probes for large packets
 - [A slow relay must not hold up the link](a-slow-relay.md): dividing the cap among relays
 - [Credits from relays](credits-from-relays.md): what waits at a relay, and who gets the cap
 - [A link between sites](a-link-between-sites.md): long round trips
 - [A sender that never stalls, and a place for transports](a-sender-that-never-stalls.md): planning beside the event loop
 - [A slow multicast epoch under heavy loss](a-slow-epoch-under-heavy-loss.md)
 - [Fetches by backlog](fetches-by-backlog.md)
+- [Waits that run side by side](waits-that-run-side-by-side.md)
 - [Refill from peers](refill-from-peers.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
 - [What a sample id means](what-an-id-means.md): links and disks that outlive a job or one of its additions

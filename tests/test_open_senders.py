@@ -11,9 +11,9 @@ from counted_bucket import Port
 from launches import finish, train
 from open_bugs import bug_shows
 from test_automatic_senders import AUTO, have_senders
-from test_open_stores import error, is_for_samples
 from test_shares import small_disk  # noqa: F401
 from test_store_passes import HOSTS, is_from, job  # noqa: F401
+from test_store_requests import error, is_for_samples
 from web_store import serving
 
 pytestmark = [pytest.mark.slow, pytest.mark.root]

@@ -14,6 +14,7 @@ from launches import finish, train
 from test_automatic_senders import AUTO
 from test_shares import small_disk  # noqa: F401
 from test_store_passes import HOSTS, RELAY, is_from, job  # noqa: F401
+from test_store_requests import is_for_samples
 
 pytestmark = pytest.mark.root
 
@@ -34,11 +35,6 @@ def rows(stored):
 
 def host_of(request):
     return next((host for host in HOSTS if is_from(host, request)), None)
-
-
-def is_for_samples(request):
-    """Whether it is for more of a shard than the probe's one byte."""
-    return request.headers.get("Range", "bytes=0-0") != "bytes=0-0"
 
 
 def await_commands(machines):

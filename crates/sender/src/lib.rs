@@ -103,6 +103,9 @@ pub type OnGoal = Box<dyn Fn(&JobSpec, Option<u64>)>;
 /// Is told the job's name and settings whenever a master gives them, before any read by them.
 pub type OnWelcome = Box<dyn FnMut(Option<&JobName>, &JobSpec)>;
 
+/// Is told which holders the master hears, and for how long those that it has ceased to hear have been silent.
+pub type OnHolders = Box<dyn Fn(Vec<u32>, Duration)>;
+
 pub struct Sender {
     voucher_secret: [u8; 32],
     incarnation: Incarnation,
@@ -116,6 +119,10 @@ pub struct Sender {
     spec: Option<JobSpec>,
     on_goal: OnGoal,
     on_demand: Box<dyn Fn(Demand)>,
+    /// Its number among the senders that divide the corpus's files.
+    holder: Option<(u32, OnHolders)>,
+    /// When the master that last named the holders was last heard, and whether that is the present one.
+    holders_known_at: Option<(Time, bool)>,
     has_peers: bool,
     on_welcome: OnWelcome,
     eraser: Eraser,
@@ -142,7 +149,8 @@ pub struct Sender {
     streamed_since_bytes: usize,
     last_streamed_bytes: usize,
     stream_bytes: u64,
-    store_traffic: fn() -> StoreTraffic,
+    /// With the time that it has taken.
+    store_traffic: fn() -> (StoreTraffic, Duration),
     last_report: SenderReport,
 }
 
@@ -163,6 +171,8 @@ impl Sender {
             is_lossless: false,
             on_goal: Box::new(|_, _| ()),
             on_demand: Box::new(drop),
+            holder: None,
+            holders_known_at: None,
             has_peers: false,
             on_welcome: Box::new(|_, _| ()),
             eraser: Box::new(|_, serial| ErasureReport { serial, problem: None }),
@@ -182,12 +192,12 @@ impl Sender {
             streamed_since_bytes: 0,
             last_streamed_bytes: 0,
             stream_bytes: 0,
-            store_traffic: StoreTraffic::default,
+            store_traffic: Default::default,
             last_report: SenderReport::default(),
         }
     }
 
-    pub fn reporting(self, store_traffic: fn() -> StoreTraffic) -> Self {
+    pub fn reporting(self, store_traffic: fn() -> (StoreTraffic, Duration)) -> Self {
         Self { store_traffic, ..self }
     }
 
@@ -199,6 +209,11 @@ impl Sender {
     /// Has it say before each goal how much of the corpus that reads one sample at a time.
     pub fn telling_of_demand(self, on_demand: impl Fn(Demand) + 'static) -> Self {
         Self { on_demand: Box::new(on_demand), ..self }
+    }
+
+    /// For one of several senders that divide the corpus's files.
+    pub fn hold_share(&mut self, number: u32, on_holders: OnHolders) {
+        self.holder = Some((number, on_holders));
     }
 
     /// For a sender that may have staged copies.
@@ -274,6 +289,14 @@ impl Sender {
             Order::OtherCorpus { corpus, line, paths } => {
                 (self.wanted_manifest, self.jobs_paths) = (Some(corpus), paths);
                 out.fail(line);
+            }
+            Order::Holders { heard, silent_for } => {
+                // Whom a new master does not hear may have been lost with the last.
+                let since = self.holders_known_at.replace((now, true)).filter(|(_, is_present)| !is_present);
+                let silent_for = since.map_or(silent_for, |(at, _)| now.saturating_sub(at));
+                if let Some((_, on_holders)) = &self.holder {
+                    on_holders(heard, silent_for);
+                }
             }
             Order::CopyAhead => {
                 (self.on_demand)(Demand::AllSoon);
@@ -464,6 +487,7 @@ impl Sender {
         for sent in self.transport.take_report(now).into_iter().chain(self.stream.take_reports()) {
             self.master.send(&sent, out);
         }
+        let (store, store_busy) = (self.store_traffic)();
         let report = SenderReport {
             reaches_a_relay: self.transport.is_connected() && !self.surveyor.is_undecided(),
             address: self.transport.address(),
@@ -478,15 +502,18 @@ impl Sender {
             is_blocked: self.read_errors.is_blocked(),
             reads_on: self.read_errors.reads_on() && !self.watchdog.hangs(),
             waits_for_a_plan: self.stream.waits_for_a_plan(),
-            store: (self.store_traffic)(),
+            store,
+            store_busy_ms: store_busy.as_millis() as u64,
             memory_bytes: Some(self.memory.bytes),
             file_order: self.surveyor.line_up().map(|line_up| line_up.current_offer().into()),
+            holder: self.holder.as_ref().map(|(number, _)| *number),
             mtu: self.transport.mtu(),
             erasure: (self.spec.as_ref().filter(|spec| erasure::is_due_by(spec, self.goal_serial)))
                 .map(|spec| (self.eraser)(spec, self.goal_serial)),
         };
         // These change all the time, so they wait for a heartbeat.
         (self.last_report.stream_bytes, self.last_report.store) = (report.stream_bytes, report.store);
+        self.last_report.store_busy_ms = report.store_busy_ms;
         self.last_report.unreported_segments = report.unreported_segments;
         self.last_report.waits_for_a_plan = report.waits_for_a_plan;
         if let (Some(last), Some(offer)) = (&mut self.last_report.file_order, &report.file_order) {
@@ -503,8 +530,14 @@ impl Machine for Sender {
     fn receive(&mut self, now: Time, link: LinkId, body: Bytes, out: &mut Outbox) {
         if !self.master.is(link) {
             self.transport.receive(now, link, &body, out);
-        } else if let Some(order) = self.master.receive(now, link, &body, out) {
-            self.obey(now, order, out);
+        } else {
+            if let Some((at, is_present)) = &mut self.holders_known_at {
+                *is_present &= self.master.is_welcomed();
+                *at = if *is_present { now } else { *at };
+            }
+            if let Some(order) = self.master.receive(now, link, &body, out) {
+                self.obey(now, order, out);
+            }
         }
         self.handle_transport_events(out);
     }

@@ -446,12 +446,18 @@ pub struct SenderReport {
     pub waits_for_a_plan: bool,
     #[serde(default)]
     pub store: crate::status::StoreTraffic,
+    /// For how many of its milliseconds some read of the store was under way.
+    #[serde(default)]
+    pub store_busy_ms: u64,
     /// What it may use.
     #[serde(default)]
     pub memory_bytes: Option<u64>,
     /// Present if it can send a stream in file order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_order: Option<Box<FileOrderOffer>>,
+    /// Its number among the senders that divide the corpus's files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder: Option<u32>,
     /// The MTU of its datagrams.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mtu: Option<u16>,
@@ -571,6 +577,9 @@ pub enum Order {
 
     /// To a worker: the names and addresses of other workers, where those are new to this link.
     Peers(Vec<(String, String)>),
+    /// To a worker: the workers that the master no longer hears, each with for how long. That holds until `Peers` names
+    /// them again, or the link ends.
+    SilentPeers(Vec<(String, Duration)>),
     /// To a worker: the exchange for this goal has stalled for want of room, so what it keeps for others may go.
     StopOwing { goal: GoalId },
     /// To a worker whose trainer waits for one of these segments: they have crossed the link.
@@ -598,6 +607,9 @@ pub enum Order {
     /// To a worker: the stream for `goal` is over, and the step to the epoch after it will not wait for the release.
     /// It has the id `next`, and keeps that once the release makes it the goal.
     RunOn { goal: GoalId, next: GoalId },
+    /// To a sender that is a [holder](SenderReport::holder): those that the master hears. Any that it has named on this link
+    /// before, and no longer does, have been silent for so long.
+    Holders { heard: Vec<u32>, silent_for: std::time::Duration },
 }
 
 /// The job's record and goal, as a worker is told them.

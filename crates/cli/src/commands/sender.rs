@@ -1,11 +1,16 @@
+use std::time::Duration;
+
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use reshuffle_corpus::{CorpusError, default_staging_root, store_bytes, store_requests};
+use reshuffle_corpus::{
+    CorpusError, default_staging_root, pace_downloads, stop_pacing_downloads, store_bytes, store_pace,
+    store_requests,
+};
 use reshuffle_launch::LocalWorker;
 use reshuffle_program::{host, job_corpus::JobManifests, nodes::SenderSettings, unchosen_eraser};
-use reshuffle_samples::Corpus;
+use reshuffle_samples::{Corpus, Demand};
 use reshuffle_sender::{Encoder, Sender, SenderConfig};
 use reshuffle_shell::{InterfaceOptions, SenderThreads};
-use reshuffle_wire::{access::Role, status::StoreTraffic};
+use reshuffle_wire::{access::Role, file_order::FIRST_READS_TAKE, status::StoreTraffic};
 
 use super::{
     changing_corpus::ChangingCorpus,
@@ -102,10 +107,16 @@ pub fn run(args: SenderSettings) -> Result<()> {
         .erasing(eraser)
         .telling_of_demand({
             let reader = reader.clone();
-            move |demand| reader.expect_reads(demand)
+            move |demand| {
+                pace_downloads_for(demand);
+                reader.expect_reads(demand)
+            }
         })
-        .reporting(|| StoreTraffic { bytes: store_bytes(), requests: store_requests() });
+        .reporting(|| (StoreTraffic { bytes: store_bytes(), requests: store_requests() }, store_pace().busy));
     sender.call_on_goal(on_goal);
+    if let Some((number, sharing)) = sharing.and_then(|it| Some((it.own_number()?, it.clone()))) {
+        sender.hold_share(number, Box::new(move |heard, silence| sharing.follow_the_master(heard, silence)));
+    }
     if let Some(manifest) = args.corpus.pinned()?.filter(|_| !args.corpus.is_supervised()) {
         sender.call_on_welcome(reader.guard_against(MissedChanges::beside(manifest)));
     }
@@ -113,6 +124,15 @@ pub fn run(args: SenderSettings) -> Result<()> {
         Some(digest) => start_again_with(digest, &search, &error),
         None => error,
     })
+}
+
+/// Copies that are made ahead leave room in the port until trainers have met, and have had their first samples.
+fn pace_downloads_for(demand: Demand) {
+    match demand {
+        Demand::AllSoon => pace_downloads(),
+        Demand::FewAtOnce => stop_pacing_downloads(FIRST_READS_TAKE),
+        _ => stop_pacing_downloads(Duration::ZERO),
+    }
 }
 
 /// Waits for the manifest with this digest, in place of one that is damaged or not the job's. Returns only on failure.

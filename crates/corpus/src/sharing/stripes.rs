@@ -1,7 +1,9 @@
 //! While one sender reads a file that is cut into stripes, it passes each to its holder, which keeps it as a mirror.
 
 use std::{
-    io,
+    collections::BTreeSet,
+    io::{self, ErrorKind},
+    mem,
     ops::Range,
     sync::{Arc, Mutex},
 };
@@ -14,6 +16,7 @@ use super::{
 use crate::{
     CorpusError,
     formats::Input,
+    parallel::on_threads,
     source::File,
     staging::{Draft, LockedFolder},
 };
@@ -52,22 +55,31 @@ impl<'a> Spreading<'a> {
     ) -> Result<T, CorpusError> {
         // With each comes the end of what it has got without a gap.
         let keepers = Mutex::new(Vec::from_iter(stripes.iter().map(|it| (Keeper::Unopened, it.0.start))));
+        let silent = Mutex::new(BTreeSet::new());
         let pass_on = |offset: u64, bytes: &[u8]| {
+            let silent = &mut *silent.lock().unwrap();
             for (stripe, (keeper, whole_to)) in stripes.iter().zip(keepers.lock().unwrap().iter_mut()) {
                 let (start, end) =
                     (offset.max(stripe.0.start), stripe.0.end.min(offset + bytes.len() as u64));
                 if start >= end {
                     continue;
                 }
-                if let Keeper::Unopened = keeper {
-                    *keeper = self.open(stripe).unwrap_or(Keeper::Ended);
-                }
                 *whole_to = if start <= *whole_to { end.max(*whole_to) } else { *whole_to };
-                let written = keeper.write(start, &bytes[(start - offset) as usize..(end - offset) as usize]);
-                // A large file may take longer than a link stays open.
-                if written.is_err() || *whole_to == stripe.0.end {
-                    _ = written.and_then(|()| keeper.finish());
+                let mut give = || {
+                    if let Keeper::Unopened = keeper {
+                        let is_silent = stripe.1.as_ref().is_some_and(|it| silent.contains(it));
+                        *keeper = if is_silent { Keeper::Ended } else { self.open(stripe)? };
+                    }
+                    keeper.write(start, &bytes[(start - offset) as usize..(end - offset) as usize])?;
+                    // A large file may take longer than a link stays open.
+                    if *whole_to == stripe.0.end { keeper.finish() } else { Ok(()) }
+                };
+                if let Err(error) = give() {
                     *keeper = Keeper::Ended;
+                    if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) {
+                        silent.extend(stripe.1.as_ref());
+                        silent.extend(self.silent_among(stripes, silent));
+                    }
                 }
             }
         };
@@ -76,14 +88,29 @@ impl<'a> Spreading<'a> {
         Ok(outcome)
     }
 
-    fn open(&self, (bytes, address): &Destination) -> Option<Keeper<'a>> {
+    fn open(&self, (bytes, address): &Destination) -> io::Result<Keeper<'a>> {
         let Some(address) = address else {
-            return begin(self.indexed, bytes, self.folder?).map(Keeper::Here);
+            return Ok(self
+                .folder
+                .and_then(|it| begin(self.indexed, bytes, it))
+                .map_or(Keeper::Ended, Keeper::Here));
         };
-        let mut link = Link::dial(address, &**self.guard, &Hello::new(None)).ok()?;
-        let (method, file) = (self.method.clone().into(), self.indexed.clone());
-        link.send(&Request::Keep { method, file, bytes: bytes.clone() }).ok()?;
-        link.receive::<bool>().ok()?.then_some(Keeper::There(link))
+        let (mut link, method, file) =
+            (self.dial(address)?, self.method.clone().into(), self.indexed.clone());
+        link.send(&Request::Keep { method, file, bytes: bytes.clone() })?;
+        Ok(if link.receive()? { Keeper::There(link) } else { Keeper::Ended })
+    }
+
+    fn dial(&self, address: &str) -> io::Result<Link> {
+        Link::dial(address, &**self.guard, &Hello::new(None))
+    }
+
+    /// Calls all other holders at once, so that the waits for a lost rack do not add up.
+    fn silent_among<'s>(&self, stripes: &'s [Destination], known: &BTreeSet<&String>) -> Vec<&'s String> {
+        let others =
+            BTreeSet::from_iter(stripes.iter().flat_map(|it| &it.1).filter(|it| !known.contains(it)));
+        let call = |address: &'s String| Ok::<_, ()>(self.dial(address).is_err().then_some(address));
+        on_threads(others.len(), Vec::from_iter(others), call).into_iter().flatten().flatten().collect()
     }
 }
 
@@ -98,9 +125,9 @@ impl Keeper<'_> {
     }
 
     fn finish(&mut self) -> io::Result<()> {
-        match self {
+        match mem::replace(self, Self::Ended) {
             Self::Here(draft) => draft.finish(),
-            Self::There(link) => link.send::<Frame>(&None).and_then(|()| link.receive()),
+            Self::There(mut link) => link.send::<Frame>(&None).and_then(|()| link.receive()),
             Self::Unopened | Self::Ended => Ok(()),
         }
     }

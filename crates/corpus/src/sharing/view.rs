@@ -5,6 +5,7 @@ use std::{fmt, sync::Arc, time::SystemTime};
 use super::{
     deal::Deal,
     link::Guard,
+    peers::Roll,
     server::{self, ShareServer},
 };
 use crate::{Manifest, manifest::Origin};
@@ -19,17 +20,24 @@ pub struct Sharing {
     pub(super) guard: Arc<dyn Guard>,
     /// The bytes that each sender holds of the sources before this one.
     loads: Arc<[u64]>,
+    pub(super) roll: Arc<Roll>,
 }
 
 impl Sharing {
     /// `own` is the number of the sender for which this process answers, and the server by which it does.
     pub fn new(senders: &[String], own: Option<(usize, &ShareServer)>, guard: Arc<dyn Guard>) -> Self {
+        let own = own.map(|(number, server)| (number, server.holder()));
         Self {
             senders: senders.into(),
-            own: own.map(|(number, server)| (number, server.holder())),
+            own,
             guard,
+            roll: Arc::default(),
             loads: vec![0; senders.len()].into(),
         }
+    }
+
+    pub fn own_number(&self) -> Option<u32> {
+        self.own.as_ref().map(|(number, _)| *number as u32)
     }
 
     pub fn is_a_sender(&self) -> bool {
