@@ -14,7 +14,8 @@ use reshuffle_shell::{Network, security::Security};
 use reshuffle_wire::{access::Role, message, multicast::CONNECTION_MTU, peer::Listening};
 use socket2::SockRef;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+/// Ends before a second probe, which would pass for a link with large packets.
+const PATIENCE: Duration = Duration::from_secs(55);
 const TICK: Duration = Duration::from_millis(100);
 /// A node suspects its own port only once its link to the master has held for some seconds.
 const MASTER_HAS_HELD: Duration = Duration::from_secs(6);
