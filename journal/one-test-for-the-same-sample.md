@@ -27,7 +27,7 @@ So one path must also end in the other, and the two readings must differ. Under 
 
 If both a file's name and its reading have changed, neither bytes nor times tie its rows to the old ones. That [lost takedowns](bugs/changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md).
 
-**The rule** is in `rereading.rs`, and only `index` applies it. A new or touched file is a former one that is no longer there unchanged if it has its size and, read with the former one's path, columns and types, gives every one of its rows. A file that gave those rows all along is a twin, and not that one. `index` then repeats the takedown on the new manifest. A row whose new bytes are common gets a blank mark, which binds only its id there, and each later `index` proves it again from the first takedown.
+**The rule** is in `rereading.rs`, and only `index` and `corpus add` apply it. A new or touched file is a former one that is no longer there unchanged if it has its size and, read with the former one's path, columns and types, gives every one of its rows. A file that gave those rows all along is a twin, and not that one. `index` then repeats the takedown on the new manifest. A row whose new bytes are common gets a blank mark, which binds only its id there, and each later `index` proves it again from the first takedown.
 
 We first tried another rule in 40fccc55a, and undid it. If a file with a taken-down row has gone, and one of its size has come that is read in another way, that row is unclear. `index` reads the new file with the old one's path, columns and types, and compares the row's hash.
 

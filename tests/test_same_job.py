@@ -153,6 +153,16 @@ def test_a_running_trial_serves_no_sample_that_its_namesake_drops(
         assert keys_in(trial, 1) == everything - {GONE}
 
 
+def test_a_running_unnamed_job_serves_no_sample_that_its_twin_drops(
+    tmp_path: Path, pinned: list[object]
+) -> None:
+    with up_in(tmp_path, "one", *pinned) as one:
+        everything = keys_in(one, 0)
+        with up_in(tmp_path, "twin", *pinned) as twin:
+            assert drop(tmp_path, twin.run, GONE).returncode == 0
+        assert keys_in(one, 1) == everything - {GONE}
+
+
 def test_an_unnamed_jobs_line_is_refused_once_its_corpus_is_indexed_anew(
     tmp_path: Path, site: Site, pinned: list[object]
 ) -> None:

@@ -67,6 +67,23 @@ def test_an_added_row_is_taken_down_though_its_type_has_changed(
     assert everything - later.result() == {key}
 
 
+def test_an_added_row_is_down_though_its_file_has_a_new_name_and_reading(
+    up: Up, folder: Path, take_down: TakeDown
+) -> None:
+    flags = ["--source", f"web={folder}/web", "--manifest", manifest := folder.with_name("job")]
+    save(folder / "web/0.parquet")
+    output_of("index", *flags)
+    job = up(1, "--readers", 2, *flags, corpus=None)
+    before = keys_of(job, 0)
+    save(late := folder / "web/1.parquet")
+    output_of("index", *flags)
+    take_down(manifest, ["web/1.parquet#2"])
+    save(folder / "news/2.parquet", has_a_null=False)
+    late.rename(folder / "news/3.parquet")
+    job.command("corpus", "add", f"news={folder}/news")
+    assert keys_of(job, 1) - before == {f"news/{it}" for it in all_rows(2, 3) - {"3.parquet#2"}}
+
+
 def test_no_takedown_is_confirmed_on_an_added_sources_manifest_in_a_jobs_folder(
     up: Callable[..., Cluster], folder: Path, listing: Listing
 ) -> None:

@@ -210,6 +210,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
 - [A row that was down by its bytes returned under other columns](changes/a-row-that-was-down-by-its-bytes-returned.md)
 - [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
+- [An addition brought a renamed row back](changes/an-addition-brought-a-renamed-row-back.md)
+- [Each reader had its own idea of where a link had led](changes/each-reader-had-its-own-places.md)
+- [Views and added manifests were not found through a link](changes/two-names-were-not-followed-through-links.md)
 - [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
 - [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
 - [Only a master's memory knew where a link had led](changes/only-a-masters-memory-knew-where-a-link-led.md)

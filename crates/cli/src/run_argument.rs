@@ -16,7 +16,7 @@ use reshuffle_launch::MachineFolder;
 use reshuffle_master::Saved;
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
-    flags, pinning::ManifestPlace, security::SecurityFlags, settings::words, views::ViewName,
+    course::Course, flags, pinning::ManifestPlace, security::SecurityFlags, settings::words, views::ViewName,
 };
 use reshuffle_shell::{
     ledger::FileLedger,
@@ -224,7 +224,9 @@ impl RunArgument {
         // The master may have been given no corpus, or its manifest may have been set aside.
         let path = path.unwrap_or_else(|| PathBuf::from(&status.corpus.manifest));
         let home = status.home.as_deref().filter(|_| given.is_none() && !is_the_jobs(&path));
-        if let Some(found) = home.and_then(|it| ManifestPlace::recorded_as(it)?.find_beside(spec.corpus)) {
+        if let Some(found) =
+            home.and_then(|it| Course::in_status(&ManifestPlace::recorded_as(it)?, status).manifest())
+        {
             return Ok(found);
         }
         ensure!(

@@ -10,6 +10,7 @@ use reshuffle_program::{
     flags::{self, EtcdFlag, JobFlags, JobNameFlag, MetricsFlag, MovedFromFlag, WorkerFlags},
     pinning::ManifestPlace,
     security::SecurityFlags,
+    side_files::VIEW,
     units,
 };
 use reshuffle_shell::ledger::etcd::Etcd;
@@ -144,7 +145,8 @@ impl LaunchFlags {
     }
 
     pub(crate) fn typed_manifest(&self) -> String {
-        self.manifest.as_ref().map(|it| it.viewed_as(self.selection.view()).to_string()).unwrap_or_default()
+        let view = self.selection.view().map(|name| format!(".{VIEW}{name}")).unwrap_or_default();
+        self.manifest.as_ref().map(|it| format!("{it}{view}")).unwrap_or_default()
     }
 
     pub fn has_etcd(&self) -> bool {

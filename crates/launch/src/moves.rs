@@ -6,8 +6,9 @@ use anyhow::{Error, Result, anyhow, bail};
 use reshuffle_corpus::Manifest;
 use reshuffle_master::{Departure, LookFailure};
 use reshuffle_program::{
+    course::Course,
     departure::{Move, failure_of},
-    moves::objection_to_line,
+    moves::{ChangesOfJob, objection_to_line},
     pinning::ManifestPlace,
     side_files::VIEW,
     takedowns::Takedowns,
@@ -43,7 +44,7 @@ impl LaunchFlags {
             report.changed.unwrap_or_else(|| self.job.resuming(Some(running.job.scheme)).spec(manifest));
         let job = Departure {
             home: self.home_of(running).into(),
-            trail: Vec::new(),
+            trail: report.trail,
             name: running.name().cloned(),
             spec,
             is_recorded: true,
@@ -55,8 +56,9 @@ impl LaunchFlags {
     /// master waits out a store that does not answer, so that is no failure here.
     pub(crate) fn check_nothing_stays(&self, job: &Departure, manifest: &Manifest) -> Result<()> {
         let (place, paths) = (self.manifest.as_ref(), CorpusPaths::default());
-        let is_left = |home: &ManifestPlace| matches!(objection_to_line(home, place, None), Ok(Some(_)));
-        let Some(home) = ManifestPlace::recorded_as(&job.home).filter(is_left) else { return Ok(()) };
+        let stays = place.and_then(|it| it.absolute().ok()).is_some_and(|it| it.to_string() == job.home);
+        let Some(home) = ManifestPlace::recorded_as(&job.home).filter(|_| !stays) else { return Ok(()) };
+        let former = Course::of_job(&home, &job.trail, &manifest.path().to_string_lossy(), job.spec.corpus);
         let moving = Move::new(self.moved_from.moved_from.clone(), paths);
         let drops_of = |takedowns: &Takedowns| {
             let first = takedowns.drops(manifest);
@@ -64,25 +66,21 @@ impl LaunchFlags {
                 .and_then(|first| takedowns.with_added(first, manifest.path(), &job.spec.named_additions()))
                 .map_err(|error| failure_of(&error))
         };
-        let drops_at = |place| {
+        let drops_at = |place: &ManifestPlace| {
             let mut takedowns = Takedowns::beside(place);
-            takedowns.catch_up().map_err(|error| failure_of(&error)).and_then(|()| drops_of(&takedowns))
+            let read = takedowns.catch_up().and_then(|()| ChangesOfJob::beside(place, job).catch_up());
+            read.map_err(|error| failure_of(&error)).and_then(|()| drops_of(&takedowns))
         };
-        let Ok(drops) = place.map(drops_at).transpose().map(Option::unwrap_or_default) else { return Ok(()) };
+        let drops = place.map(drops_at).transpose().map(Option::unwrap_or_default);
         loop {
-            match moving.check_nothing_stays(&home, place, job, &drops, drops_of) {
-                Err(LookFailure::Refused(line)) => bail!(line),
+            match drops
+                .clone()
+                .and_then(|drops| moving.check_nothing_stays(&former, place, job, &drops, drops_of))
+            {
+                Err(LookFailure::Refused(line) | LookFailure::Unusable(line)) => bail!(line),
                 Err(_) if moving.is_withheld() => thread::sleep(ASK_THE_FORMER_PLACE_EVERY),
-                _ => break,
+                _ => return Ok(()),
             }
-        }
-        if moving.is_from_a_silent_place() {
-            return Ok(());
-        }
-        let own = manifest.path().to_string_lossy();
-        match moving.check_nothing_stays_behind_a_link((&home, &own), place, job, &drops, drops_of) {
-            Err(LookFailure::Refused(line)) => bail!(line),
-            _ => Ok(()),
         }
     }
 

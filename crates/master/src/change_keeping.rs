@@ -18,7 +18,7 @@ const LOOK_HOLDS_FOR: Duration = ms(3000);
 pub struct Errand {
     /// The manifest beside which they lie: this master's `--manifest`, or else the record's.
     pub place: String,
-    /// The other paths to which links at that place have led.
+    /// The paths through which links at that place have led.
     pub trail: Vec<String>,
     pub name: Option<JobName>,
     pub spec: JobSpec,
@@ -59,6 +59,11 @@ impl ChangeKeeping {
     /// Files may have been deleted since they were written.
     pub fn write_again(&mut self) {
         (self.kept, self.is_write_demanded) = (0, true);
+    }
+
+    /// Links lead to another place than before.
+    pub fn expect_a_stale_copy(&mut self) {
+        self.kept = 0;
     }
 
     pub fn failure(&self) -> Option<&str> {
@@ -105,7 +110,7 @@ impl Master {
         let is_recorded = self.council.current().is_some() && self.home_to_leave().is_none();
         Some(Errand {
             place: place.into(),
-            trail: self.recorded_trail().into(),
+            trail: self.trail().into(),
             name,
             spec,
             writes,
@@ -130,7 +135,7 @@ impl Master {
             self.keeping.wants_a_look |= errand.looks;
             return;
         };
-        if errand.writes {
+        if errand.writes && errand.trail == self.trail() {
             self.keeping.kept = errand.spec.changes_mark();
         }
         if errand.looks {

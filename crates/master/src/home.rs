@@ -75,11 +75,18 @@ impl Master {
         self.note_the_job_as_found();
         self.home.has_no_past |=
             self.council.latest().is_some() && (decided.home.is_none() || decided.release.is_none());
-        let trail = self.good_look().map_or(self.recorded_trail(), |look| &look.trail).into();
-        Decisions { home: self.place_of_the_manifest().map(String::from), trail, ..decided }
+        Decisions {
+            home: self.place_of_the_manifest().map(String::from),
+            trail: self.trail().into(),
+            ..decided
+        }
     }
 
-    /// Where links at this master's place have led, as far as the record knows.
+    /// Where links at this master's place have led. The next ballot stores it.
+    pub fn trail(&self) -> &[String] {
+        self.good_look().map_or(self.recorded_trail(), |look| &look.trail)
+    }
+
     pub(crate) fn recorded_trail(&self) -> &[String] {
         let record = self.council.latest().map(|it| &it.payload);
         record.filter(|it| it.home.as_deref() == self.place_of_the_manifest()).map_or(&[], |it| &it.trail)

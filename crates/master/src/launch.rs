@@ -173,6 +173,7 @@ impl Master {
         let leads = self.council.is_leading() && self.config.launch == Some(roster.launch.id);
         let changed =
             self.spec().filter(|it| joining.is_some() && !is_heard && it.has_changed_corpus()).cloned();
+        let trail = if joining.is_some() { self.trail().into() } else { Vec::new() };
         let should_leave = director.reason_to_leave(&worker).filter(|_| leads);
         let (job, notes) = (self.spec().map(|spec| spec.id()), &mut self.launch);
         if self.config.launch == Some(theirs) {
@@ -196,6 +197,7 @@ impl Master {
             was_removed,
             should_leave,
             changed,
+            trail,
             claim: notes.claim.clone(),
             is_replaced: notes.is_replaced,
             is_check_wanted: (notes.checked_until..notes.check_wanted_until).contains(&now),

@@ -31,10 +31,10 @@ const MOST_LOOKS_AT_ONCE: usize = 16;
 pub struct Look {
     /// The manifest beside which they lie. Absent if the job would have none from now on.
     pub place: Option<String>,
-    /// The other paths to which links at that place have led. The shell adds those to which they lead now.
+    /// The paths through which links at that place have led. The shell adds those to which they lead now.
     pub trail: Vec<String>,
     /// The name and settings of a job with readers that this master leads. Other machines may drop samples under them.
-    pub running: Option<(JobName, JobSpec)>,
+    pub running: Option<(Option<JobName>, JobSpec)>,
     /// The look is good only if the job may go from there to `place`.
     pub leaves: Option<Departure>,
     /// The manifest that the user has given, if that place has only a copy. The shell fills it in.
@@ -142,9 +142,9 @@ impl Master {
         }
         let look = Look {
             place: place.map(String::from),
-            trail: self.recorded_trail().into(),
+            trail: self.trail().into(),
             running: (self.committed().filter(|it| self.council.is_leading() && it.spec.grid.is_some()))
-                .and_then(|job| Some((job.name.clone()?, job.spec.clone()))),
+                .map(|job| (job.name.clone(), job.spec.clone())),
             leaves: self.home_to_leave().zip(self.known_settings()).map(|(home, spec)| Departure {
                 home: home.into(),
                 trail: self.council.latest().map(|it| it.payload.trail.clone()).unwrap_or_default(),
@@ -175,6 +175,9 @@ impl Master {
         }
         match outcome {
             Ok(()) => {
+                if look.trail != self.trail() {
+                    self.keeping.expect_a_stale_copy();
+                }
                 self.watch.failure.take_if(|it| it.0.number < look.number);
                 self.watch.good = Some((look, now));
             }

@@ -12,7 +12,11 @@ use reshuffle_plan::JobSpec;
 use reshuffle_wire::record::JobName;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{course::Course, pinning::ManifestPlace, side_files};
+use crate::{
+    course::{Course, Standing},
+    pinning::ManifestPlace,
+    side_files,
+};
 
 /// Where files cannot be listed, so many numbers after the last are tried.
 const LONGEST_GAP_SOUGHT: usize = 8;
@@ -58,8 +62,6 @@ pub trait Kind: PartialEq + Serialize + DeserializeOwned {
     const SERIES: &str;
     const CONTENT: &str;
     const IF_LOST: &str;
-    /// Whether the files beside a job's `--manifest` bind it even once that name has moved on to another manifest.
-    const BINDS_BY_THE_NAME: bool = false;
 
     fn is_valid(&self) -> bool;
 }
@@ -85,63 +87,41 @@ fn head_of(fields: &[u8]) -> String {
     format!(r#"{{"checksum":"{}","#, &blake3::hash(fields).to_hex()[..16])
 }
 
-/// One series, beside each name on the way to a manifest, since a link may be pointed at another copy. Those beside the
-/// manifest itself come last.
+/// One series, at each of a job's [places](crate::course). Those at its home come last.
 pub struct Series<E = Entry> {
     patience: Patience,
-    course: Course,
+    /// Each look extends its trail.
+    pub course: Course,
     names: Vec<ChangeFiles<E>>,
-    /// So many of the first names lie in another manifest's folder, to which a link has moved on.
-    foreign: usize,
     /// How often what the files hold has been seen to change.
     version: u64,
-    /// That of the job's record.
-    pub trail: Vec<String>,
     /// Whether it writes back the files that have gone since they were read.
     pub restores: bool,
 }
 
 impl<E: Kind> Series<E> {
-    /// Reads nothing yet. There may be several names of the manifest that do not lead to each other.
-    pub fn beside(given: Vec<ManifestPlace>, patience: Patience) -> Self {
-        Self {
-            course: Course::of(given),
-            patience,
-            names: Vec::new(),
-            foreign: 0,
-            version: 0,
-            trail: Vec::new(),
-            restores: true,
-        }
+    /// Reads nothing yet.
+    pub fn beside(course: Course, patience: Patience) -> Self {
+        Self { course, patience, names: Vec::new(), version: 0, restores: true }
     }
 
     /// If it succeeds, this has all that was written before it began. It reads only the files that have changed.
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {
-        self.course.remember(&self.trail)?;
-        let (mut names, manifests) = self.course.follow()?;
-        self.course.extend(&mut self.trail);
-        if E::BINDS_BY_THE_NAME {
-            let besides = self.course.given_besides(&names);
-            self.foreign = besides.iter().take_while(|it| !self.course.is_given(it)).count();
-            names.splice(..0, besides);
-        }
-        if !names.iter().map(ToString::to_string).eq(self.names.iter().map(|it| it.manifest.to_string())) {
+        let places = self.course.places()?;
+        let known = self.names.iter().map(|it| (it.manifest.to_string(), it.standing));
+        if !places.names.iter().map(|it| (it.0.to_string(), it.1)).eq(known) {
             self.version += u64::from(!self.names.is_empty());
-            self.names = Vec::from_iter(names.into_iter().map(|it| ChangeFiles::beside(it, self.patience)));
+            self.names =
+                Vec::from_iter(places.names.iter().map(|it| ChangeFiles::beside(it.clone(), self.patience)));
         }
         let surveys = self.names.iter().map(ChangeFiles::survey).collect::<Result<Vec<_>, _>>()?;
-        let confirmed = manifests.iter().try_for_each(|it| it.confirm(self.patience));
+        let confirmed = places.confirm(self.patience).map(|()| self.course.trail = places.trail);
         // Files may outlast their manifest. But a mount point must not be given any, nor make this forget one.
         let mut names =
             self.names.iter_mut().zip(surveys).filter(|it| confirmed.is_ok() || it.0.files.is_empty());
         let outcome =
             names.try_for_each(|(files, survey)| files.take_in(&survey, &mut self.version, self.restores));
         confirmed.and(outcome)
-    }
-
-    /// See [`Course::insist_on`].
-    pub fn insist_on(&mut self, own: &str, digest: [u8; 32]) {
-        self.course.insist_on(own, digest);
     }
 
     /// Changes whenever [`Self::catch_up`] finds that the files hold something else.
@@ -155,11 +135,6 @@ impl<E: Kind> Series<E> {
         self.names.iter().try_fold(false, |is_seen, it| {
             Ok(is_seen || it.manifest.glance(&firsts, self.patience)?.iter().any(Option::is_some))
         })
-    }
-
-    /// How many entries lie in another manifest's folder, to which a link has moved on. They are those of the first names.
-    pub fn foreign_entries(&self) -> usize {
-        self.names[..self.foreign].iter().flat_map(ChangeFiles::entries).count()
     }
 
     pub fn at(&mut self, name: usize) -> &mut ChangeFiles<E> {
@@ -178,6 +153,7 @@ impl<E> Deref for Series<E> {
 /// The files beside one name of a manifest.
 pub struct ChangeFiles<E = Entry> {
     pub manifest: ManifestPlace,
+    pub standing: Standing,
     patience: Patience,
     /// The version of each file that has been read, and what it holds. A placeholder holds nothing.
     files: Vec<(Option<Stamp>, Option<E>)>,
@@ -194,8 +170,15 @@ struct Survey {
 }
 
 impl<E: Kind> ChangeFiles<E> {
-    fn beside(manifest: ManifestPlace, patience: Patience) -> Self {
-        Self { manifest, patience, files: Vec::new(), has_seen_the_end: false, has_tried_the_store: false }
+    fn beside((manifest, standing): (ManifestPlace, Standing), patience: Patience) -> Self {
+        Self {
+            manifest,
+            standing,
+            patience,
+            files: Vec::new(),
+            has_seen_the_end: false,
+            has_tried_the_store: false,
+        }
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (ManifestPlace, &E)> {
@@ -252,7 +235,9 @@ impl<E: Kind> ChangeFiles<E> {
             {
                 continue;
             }
-            if let Some((_, entry)) = known.filter(|_| restores && stamp.is_none()) {
+            if let Some((_, entry)) =
+                known.filter(|_| restores && self.standing == Standing::Own && stamp.is_none())
+            {
                 _ = self.file(number).create(&entry.as_ref().map_or(PLACEHOLDER.into(), encode));
             }
             match (self.read(number)?, self.files.get_mut(number - 1)) {

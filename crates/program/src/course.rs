@@ -1,138 +1,164 @@
-//! The names beside which a job's files lie, while links are pointed elsewhere under it.
+//! The one answer to where a job's takedowns, changes and notes lie, while links are pointed elsewhere under it.
 //!
-//! A link that now leads to a copy of the manifest adds that place to the earlier ones. One that has moved on to another
-//! manifest, as `latest` does, takes no job along. The job's record has the places as its *trail*, so that every
-//! master and command goes by the same ones.
+//! A job's places are the names through which its `--manifest` leads now, and those through which it has led: the
+//! *trail* in its record. All are read, and what each is worth depends only on the manifest that is there now. See
+//! journal/a-jobs-places.md.
 
 use std::path;
 
-use reshuffle_corpus::{CorpusError, Manifest};
+use reshuffle_corpus::{CorpusError, Manifest, Patience};
+use reshuffle_wire::status::Status;
 
 use crate::pinning::ManifestPlace;
 
+#[derive(Clone)]
 pub struct Course {
-    given: Vec<ManifestPlace>,
-    /// The names through which the given ones last led to the job's manifest.
-    last: Vec<ManifestPlace>,
-    /// Those through which they did before.
-    earlier: Vec<ManifestPlace>,
-    /// That of the job's manifest or view, or else of the first manifest that was seen.
-    digest: Option<[u8; 32]>,
-    /// That of the manifest which the job's view was made of, if this machine can tell.
-    whole: Option<[u8; 32]>,
+    pub given: ManifestPlace,
+    pub trail: Vec<String>,
+    /// Where this machine may have the job's manifest or view, and its digest. With no job, links are just followed.
+    job: Option<(String, [u8; 32])>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Standing {
+    /// It has the job's manifest, or has set that aside. Only such places are written to.
+    Own,
+    /// It has no manifest, but may still have the files.
+    Bare,
+    /// It has another manifest, so a key may mean any sample there.
+    Foreign,
+}
+
+#[derive(Clone)]
+pub struct Places {
+    /// The last is the job's home, to which its links have last led.
+    pub names: Vec<(ManifestPlace, Standing)>,
+    /// The given name while that leads to the home, and else the home itself.
+    pub way_home: ManifestPlace,
+    /// With the places to which links lead now.
+    pub trail: Vec<String>,
+    /// The given name and where it leads, if that has another manifest.
+    stray: Option<[String; 2]>,
+}
+
+impl From<&ManifestPlace> for Course {
+    fn from(given: &ManifestPlace) -> Self {
+        Self { given: given.clone(), trail: Vec::new(), job: None }
+    }
 }
 
 impl Course {
-    pub fn of(given: Vec<ManifestPlace>) -> Self {
-        Self { given, last: Vec::new(), earlier: Vec::new(), digest: None, whole: None }
+    /// For the job whose manifest or view has this digest, and may be at `own`.
+    pub fn of_job(given: &ManifestPlace, trail: &[String], own: &str, digest: [u8; 32]) -> Self {
+        Self { given: given.clone(), trail: trail.into(), job: Some((own.into(), digest)) }
     }
 
-    /// From now on it fails if links lead to a place that has never had the manifest or view with this digest. This
-    /// machine may have that at `own`.
-    pub fn insist_on(&mut self, own: &str, digest: [u8; 32]) {
-        let own = Manifest::open(own.as_ref()).ok().filter(|it| it.digest() == digest);
-        (self.digest, self.whole) = (Some(digest), own.map(|it| it.whole().digest()));
+    /// For a command. The trail counts if `given` is the record's place.
+    pub fn in_status(given: &ManifestPlace, status: &Status) -> Self {
+        let is_recorded = given.absolute().ok().map(|it| it.to_string()) == status.home;
+        match status.spec.as_ref().filter(|_| is_recorded) {
+            Some(spec) => Self::of_job(given, &status.trail, &status.corpus.manifest, spec.corpus),
+            None => given.into(),
+        }
     }
 
-    /// Takes in the places of a job's trail that have had its manifest, as this machine sees them.
-    pub fn remember(&mut self, trail: &[String]) -> Result<(), CorpusError> {
-        for name in trail.iter().rev().map(|it| ManifestPlace::Path(it.into())) {
-            let is_known = is_among(&self.last, &name) || is_among(&self.earlier, &name);
-            if !is_known && digest_at(&name).is_some() && self.has_had_ours(&name)? {
-                if self.last.is_empty() { self.last.push(name) } else { self.earlier.insert(0, name) }
+    /// The job's manifest or view, if this machine has it or finds it at any of the places.
+    pub fn manifest(&self) -> Option<Manifest> {
+        let (own, digest) = self.job.as_ref()?;
+        let own = Manifest::open(own.as_ref()).ok().filter(|it| it.digest() == *digest);
+        own.or_else(|| {
+            [self.given.clone()].into_iter().chain(self.former()).find_map(|it| it.find_beside(*digest))
+        })
+    }
+
+    pub fn places(&self) -> Result<Places, CorpusError> {
+        let now = Vec::from_iter(self.given.through_links()?.iter().map(in_its_real_folder));
+        let (texts, target) = (Vec::from_iter(now.iter().map(ToString::to_string)), &now[now.len() - 1]);
+        let has_no_link = matches!(target, ManifestPlace::Url(_)) || texts == [self.given.to_string()];
+        let last = self.former().next_back();
+        // A copy of the last home's manifest will do, though it has left behind those that were set aside.
+        let leads_home = match &last {
+            _ if self.job.is_none() => true,
+            None => has_no_link || self.standing_of(&now[0])? != Standing::Foreign,
+            Some(last) => {
+                last.to_string() == target.to_string()
+                    || self.standing_of(&now[0])? == Standing::Own
+                    || digest_at(last).is_some_and(|it| digest_at(target) == Some(it))
             }
+        };
+        let (mut trail, mut names) = (self.trail.clone(), Vec::new());
+        if leads_home {
+            trail.retain(|it| !texts.contains(it));
         }
-        Ok(())
-    }
-
-    /// Puts the places that count now at the end of a job's trail. It keeps the others, which other machines may see.
-    pub fn extend(&self, trail: &mut Vec<String>) {
-        let is_another_path =
-            |it: &&ManifestPlace| matches!(it, ManifestPlace::Path(_)) && !is_among(&self.given, it);
-        let names = Vec::from_iter(self.last.iter().filter(is_another_path).map(ToString::to_string));
-        trail.retain(|it| !names.contains(it));
-        trail.extend(names);
-    }
-
-    /// The names that count now, with the manifest's own last. With them come those at which a manifest must be.
-    pub fn follow(&mut self) -> Result<(Vec<ManifestPlace>, Vec<ManifestPlace>), CorpusError> {
-        let typed =
-            self.given.iter().map(ManifestPlace::through_links).collect::<Result<Vec<_>, _>>()?.concat();
-        let now = Vec::from_iter(typed.iter().map(in_its_real_folder));
-        let (given, home) = (&self.given[0], &now[now.len() - 1]);
-        let is_direct = now.len() == 1 && is_among(&now, given);
-        let mut manifests = self.given.clone();
-        if is_direct && self.last.is_empty() || is_among(&self.last, home) || self.has_had_ours(home)? {
-            self.earlier.append(&mut self.last);
-            self.earlier.retain(|it| !is_among(&now, it) && !it.is_shown_absent());
-            self.digest = self.digest.or_else(|| digest_at(home));
-            self.last = now;
-        } else if let Some(former) = self.last.last() {
-            manifests = vec![former.clone()];
-        } else {
-            return Err(CorpusError::unusable(
-                given.to_string(),
-                format!("now leads to {home}, which is not this job's manifest"),
-                "point the link back, or launch again with the job's own --manifest and --moved-from",
-            ));
+        let left = now.iter().filter(|it| !leads_home && !trail.contains(&it.to_string())).cloned();
+        for name in left.chain(trail.iter().map(|it| ManifestPlace::Path(it.into()))) {
+            names.push((name.clone(), self.standing_of(&name)?));
         }
-        Ok(([&self.earlier[..], &self.last].concat(), manifests))
+        if leads_home {
+            trail.extend(texts.into_iter().filter(|_| last.is_some() || !has_no_link));
+            names.extend(now.iter().map(|it| (it.clone(), Standing::Own)));
+        }
+        let is_stray = !leads_home && digest_at(target).is_some();
+        let way_home = if leads_home { self.given.clone() } else { names[names.len() - 1].0.clone() };
+        Ok(Places {
+            names,
+            way_home,
+            trail,
+            stray: is_stray.then(|| [&self.given, target].map(ToString::to_string)),
+        })
     }
 
-    /// What the given names mean now, if none of these does. That is so once a link to their folder has moved on.
-    pub fn given_besides(&self, names: &[ManifestPlace]) -> Vec<ManifestPlace> {
-        self.given.iter().map(in_its_real_folder).filter(|it| !is_among(names, it)).collect()
+    /// As in [`Places`], or the given name if its links cannot be read.
+    pub fn way_home(&self) -> ManifestPlace {
+        self.places().map_or_else(|_| self.given.clone(), |it| it.way_home)
     }
 
-    pub fn is_given(&self, name: &ManifestPlace) -> bool {
-        is_among(&self.given, name)
+    fn former(&self) -> impl DoubleEndedIterator<Item = ManifestPlace> {
+        self.trail.iter().map(|it| ManifestPlace::Path(it.into()))
     }
 
-    /// Whether the job's manifest is at this home, or was set aside from it. A place with none contradicts nothing at first.
-    fn has_had_ours(&self, home: &ManifestPlace) -> Result<bool, CorpusError> {
-        let Some(ours) = self.digest else { return Ok(true) };
-        let Some(found) = digest_at(home) else { return Ok(self.last.is_empty()) };
-        let whole = self.whole.unwrap_or(ours);
-        // A view may outlast the manifest that it was made of, and may lie beside a link.
-        let mut with_views = [home].into_iter().chain(self.whole.is_none().then_some(&self.given[0]));
-        Ok(found == whole
-            || self.last.last().and_then(digest_at) == Some(found)
-            || home.set_aside_as(whole)?.exists()?
-            || with_views.any(|it| it.find_beside(ours).is_some()))
+    fn standing_of(&self, name: &ManifestPlace) -> Result<Standing, CorpusError> {
+        let home = name.home()?;
+        let Some((found, (_, digest))) = digest_at(name).or_else(|| digest_at(&home)).zip(self.job.as_ref())
+        else {
+            return Ok(Standing::Bare);
+        };
+        // A view may outlast the manifest that it was made of.
+        let whole = self.manifest().map_or(*digest, |it| it.whole().digest());
+        let is_own =
+            found == whole || home.set_aside_as(whole)?.exists()? || home.find_beside(*digest).is_some();
+        Ok(if is_own { Standing::Own } else { Standing::Foreign })
     }
 }
 
-/// The names that count now for the job with this `home` and `trail`, and the manifest or view with this digest, which this
-/// machine may have at `own`. The manifest's own name is last.
-pub fn names_of_job(
-    home: &ManifestPlace,
-    trail: &[String],
-    own: &str,
-    digest: [u8; 32],
-) -> Result<Vec<ManifestPlace>, CorpusError> {
-    if trail.is_empty() {
-        return home.through_links();
+impl Places {
+    pub fn home(&self) -> &ManifestPlace {
+        &self.names[self.names.len() - 1].0
     }
-    let mut course = Course::of(vec![home.clone()]);
-    course.insist_on(own, digest);
-    course.remember(trail)?;
-    Ok(course.follow()?.0)
-}
 
-/// The job's own manifest, if the links at its `home` have moved on to another. See [`names_of_job`].
-pub fn left_by_its_link(
-    home: &ManifestPlace,
-    trail: &[String],
-    own: &str,
-    digest: [u8; 32],
-) -> Option<ManifestPlace> {
-    trail.first()?;
-    let now = in_its_real_folder(&home.home().ok()?);
-    names_of_job(home, trail, own, digest).ok()?.pop().filter(|it| it.to_string() != now.to_string())
-}
+    /// Whether the job's manifest is at its home. Fails unless the store says.
+    pub fn has_the_manifest(&self) -> Result<bool, CorpusError> {
+        Ok(self.is_at_home() && self.way_home.exists()?)
+    }
 
-fn is_among(names: &[ManifestPlace], name: &ManifestPlace) -> bool {
-    names.iter().any(|it| it.to_string() == name.to_string())
+    pub fn is_at_home(&self) -> bool {
+        self.names[self.names.len() - 1].1 == Standing::Own
+    }
+
+    /// Fails unless the job's manifest is at its home, since files that are missing there show nothing otherwise.
+    pub fn confirm(&self, patience: Patience) -> Result<(), CorpusError> {
+        if self.is_at_home() {
+            return self.way_home.confirm(patience);
+        }
+        let (name, cause) = match &self.stray {
+            Some([given, target]) => {
+                (given.clone(), format!("it now leads to {target}, which is not this job's manifest"))
+            }
+            None => (self.way_home.to_string(), "this job's manifest is not there".into()),
+        };
+        let remedy = "mount its share, point the link back, or launch again with the job's own --manifest and --moved-from";
+        Err(CorpusError::Unavailable { name, cause: format!("{cause}; {remedy}") })
+    }
 }
 
 /// No link lies on the way to a URL, so none needs its digest.

@@ -13,7 +13,7 @@ use reshuffle_plan::grid::TakenDrops;
 use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
-    course::left_by_its_link,
+    course::Course,
     moves::{ChangesOfJob, objection_to_line},
     pinning::ManifestPlace,
     reached::Reached,
@@ -27,19 +27,20 @@ pub fn failure_of(error: &CorpusError) -> LookFailure {
     }
 }
 
-/// Notes beside the new `place` how far the job has come at its former `home`, as far as that answers. A job need not be
+/// Notes beside the new `place` how far the job has come at its `former` ones, as far as that answers. A job need not be
 /// able to write there.
 pub fn carry_the_highest_epoch(
-    home: &ManifestPlace,
+    former: &Course,
     place: &ManifestPlace,
     job: &Departure,
 ) -> Result<(), LookFailure> {
     if job.spec.grid.is_none() {
         return Ok(());
     }
-    let [old, new] = [home, place].map(|it| Reached::of(it, job.name.as_ref(), &job.spec));
-    let (done, outcome) = mpsc::channel();
-    reshuffle_threads::spawn(move || _ = done.send(new.take_over_from(&old)));
+    let [old, new] = [&former.given, place].map(|it| Reached::of(it, job.name.as_ref(), &job.spec));
+    let (former, (done, outcome)) = (former.clone(), mpsc::channel());
+    let carry = move || new.take_over_from(&old.along(&former.places()?));
+    reshuffle_threads::spawn(move || _ = done.send(carry()));
     let silence = |_| Err(anyhow!("the job's highest epoch is not noted beside {place} yet"));
     let Err(error) = outcome.recv_timeout(LEASE).unwrap_or_else(silence) else { return Ok(()) };
     match error.downcast_ref::<CorpusError>() {
@@ -93,32 +94,17 @@ impl Move {
         objection.map_or(Ok(()), |line| Err(LookFailure::Refused(line)))
     }
 
-    /// As [`Self::check_nothing_stays`], where the job's manifest is if links at its `home` have moved on to another. This
-    /// machine may have the manifest at `own`. Returns that place.
-    pub fn check_nothing_stays_behind_a_link(
-        &self,
-        (home, own): (&ManifestPlace, &str),
-        place: Option<&ManifestPlace>,
-        job: &Departure,
-        drops: &TakenDrops,
-        drops_of: impl FnOnce(&Takedowns) -> Result<TakenDrops, LookFailure>,
-    ) -> Result<Option<ManifestPlace>, LookFailure> {
-        let Some(left) = left_by_its_link(home, &job.trail, own, job.spec.corpus) else { return Ok(None) };
-        // The manifest has just been read there, so that place is never given up.
-        Self::new(None, self.paths.clone()).check_nothing_stays(&left, place, job, drops, drops_of)?;
-        Ok(Some(left))
-    }
-
-    /// Fails unless the job, at the new `place` with these `drops`, has all takedowns and changes that it would have at
-    /// `home`. A home that fails is tried for the lease, and then counts as gone unless its manifest answers.
+    /// Fails unless the job, at the new `place` with these `drops`, has all takedowns and changes that it would have at its
+    /// `former` ones. A home that fails is tried for the lease, and then counts as gone unless its manifest answers.
     pub fn check_nothing_stays(
         &self,
-        home: &ManifestPlace,
+        former: &Course,
         place: Option<&ManifestPlace>,
         job: &Departure,
         drops: &TakenDrops,
         drops_of: impl FnOnce(&Takedowns) -> Result<TakenDrops, LookFailure>,
     ) -> Result<(), LookFailure> {
+        let (home, exists) = (&former.given, || former.places().and_then(|it| it.has_the_manifest()).ok());
         let unreadable = |cause: &str| {
             LookFailure::Refused(format!(
                 "this job had --manifest {home}, whose takedowns or changes cannot be read: {cause}. If all of them have \
@@ -135,14 +121,15 @@ impl Move {
             return Ok(());
         }
         // The manifest is asked first, since the files beside it may never answer.
-        let is_there = home.exists().ok();
+        let is_there = exists();
         if let Some(trying) = self.trying().as_mut() {
             trying.withheld = is_there.filter(|&it| it).map(|_| "they do not answer".into());
         }
-        let (mut takedowns, mut changes) = (Takedowns::beside(home), ChangesOfJob::beside(home, job));
+        let (mut takedowns, mut changes) =
+            (Takedowns::beside(former.clone()), ChangesOfJob::beside(former.clone(), job));
         // What lies beside a manifest that is gone is read all the same.
         let failure = [takedowns.catch_up(), changes.catch_up()].into_iter().find_map(Result::err);
-        let failure = failure.map(|it| (failure_of(&it), home.exists().ok()));
+        let failure = failure.map(|it| (failure_of(&it), exists()));
         let (verdict, trying) = match failure {
             None | Some((_, Some(false))) => (Ok(()), None),
             Some((LookFailure::Unreachable(cause), is_there)) => {
@@ -160,7 +147,7 @@ impl Move {
         // Its time runs on only while nothing but the former place fails.
         *self.trying() = None;
         let left = if !takedowns.is_empty() && !drops.has_all_of(&drops_of(&takedowns)?) {
-            format!("samples of this job are taken down from {home}")
+            format!("samples of this job are taken down from {}", takedowns.whereabouts())
         } else if changes.go_beyond(place, drops, &self.paths).map_err(|it| failure_of(&it))? {
             format!("this job has added or dropped samples beside {home}")
         } else if changes.may_be_meant(place).map_err(|it| failure_of(&it))? {

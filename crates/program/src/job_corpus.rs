@@ -9,9 +9,11 @@ use reshuffle_corpus::{
 };
 use reshuffle_plan::{JobSpec, Label, SampleId, grid::Addition};
 use reshuffle_vetting::Verdicts;
-use reshuffle_wire::status::CorpusPaths;
+use reshuffle_wire::status::Status;
 
-use crate::{corpus::CorpusSpec, indexing::with_progress, pinning::ManifestPlace, side_files::ADDED};
+use crate::{
+    corpus::CorpusSpec, course::Course, indexing::with_progress, pinning::ManifestPlace, side_files::ADDED,
+};
 
 pub struct JobManifests {
     /// The one that the job began with.
@@ -43,8 +45,10 @@ impl JobManifests {
         Self { first, location, added: Vec::new(), pinned }
     }
 
-    pub fn of(first: Manifest, paths: &CorpusPaths, spec: &JobSpec) -> Result<Self> {
-        let mut manifests = Self::new(first, paths.location.parse().ok(), ManifestPlace::pinned_in(paths));
+    pub fn of(first: Manifest, status: &Status, spec: &JobSpec) -> Result<Self> {
+        let pinned =
+            ManifestPlace::pinned_in(&status.corpus).map(|it| Course::in_status(&it, status).way_home());
+        let mut manifests = Self::new(first, status.corpus.location.parse().ok(), pinned);
         manifests.catch_up_with(spec).map(|()| manifests)
     }
 
@@ -169,8 +173,10 @@ impl JobManifests {
 
     /// A path may mean another file on this machine than on the master's.
     pub fn is_at(&self, place: &ManifestPlace) -> bool {
+        let digest = self.first.whole().digest();
         matches!(place, ManifestPlace::Url(_))
-            || place.open_existing().is_ok_and(|it| it.whole().digest() == self.first.whole().digest())
+            || place.open_existing().is_ok_and(|it| it.whole().digest() == digest)
+            || place.open_set_aside(digest).is_ok_and(|it| it.is_some())
     }
 
     /// Where this machine has the first manifest. Under `run` and `up` that is in the job's folder.

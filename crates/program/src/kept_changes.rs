@@ -25,8 +25,10 @@ use reshuffle_wire::{
 
 use crate::{
     change_files::{ChangeFiles, Entry, Series},
+    course::{Course, Standing},
     flags::JobFlags,
     indexing::outlasting_outages,
+    job_corpus::added_extension,
     pinning::ManifestPlace,
     takedowns::are_said_to_be_none,
 };
@@ -111,15 +113,8 @@ impl ChangedJobs {
 
 impl KeptChanges {
     /// Reads nothing yet.
-    pub fn beside(manifest: &ManifestPlace) -> Self {
-        Self { places: Series::beside(vec![manifest.clone()], Patience::Waits) }
-    }
-
-    /// As [`Takedowns::of_the_job_on`](crate::takedowns::Takedowns::of_the_job_on).
-    #[must_use]
-    pub fn of_the_job_on(mut self, own: &str, digest: [u8; 32]) -> Self {
-        self.places.insist_on(own, digest);
-        self
+    pub fn beside(course: impl Into<Course>) -> Self {
+        Self { places: Series::beside(course.into(), Patience::Waits) }
     }
 
     #[must_use]
@@ -130,14 +125,19 @@ impl KeptChanges {
 
     /// From now on, the places of this trail of the job count too.
     pub fn remember(&mut self, trail: &[String]) {
-        self.places.trail = trail.into();
+        self.places.course.trail = trail.into();
     }
 
     /// The drops that this job lacks, of those that the files have of it or of its namesake under another scheme.
-    pub(crate) fn drops_beyond(&mut self, name: &JobName, spec: &JobSpec) -> Result<TakenDrops, CorpusError> {
+    pub(crate) fn drops_beyond(
+        &mut self,
+        name: Option<&JobName>,
+        spec: &JobSpec,
+    ) -> Result<TakenDrops, CorpusError> {
         self.catch_up()?;
-        let jobs = self.jobs(Some(name)).collect::<Result<Vec<_>, _>>()?;
-        let theirs = jobs.iter().find(|it| it.is_same_job(spec)).or(under_another_scheme(&jobs, spec));
+        let jobs = self.jobs(name).collect::<Result<Vec<_>, _>>()?;
+        let theirs =
+            jobs.iter().find(|it| it.is_same_job(spec)).or(name.and(under_another_scheme(&jobs, spec)));
         let all = theirs.iter().fold(spec.clone(), |all, it| all.with_drops_of(it, 0));
         Ok(TakenDrops::of_job(spec, all.removals()[spec.removals().len()..].iter().map(|it| &it.samples)))
     }
@@ -240,7 +240,11 @@ impl KeptChanges {
     /// As [`Self::look_up`], once the files durably have all of these changes.
     pub fn keep(&mut self, job: Option<&JobName>, spec: &JobSpec) -> Result<Option<JobSpec>> {
         self.catch_up()?;
+        self.bring_home_the_manifests_of(spec)?;
         for place in (0..self.places.len()).rev() {
+            if self.places[place].standing != Standing::Own {
+                continue;
+            }
             match self.keep_at(place, filed_as(job), spec) {
                 Err(error) if place + 1 < self.places.len() && is_read_only(&error) => {
                     tracing::warn!("{error:#}; so do not point that link at another copy of the manifest");
@@ -249,6 +253,21 @@ impl KeptChanges {
             }
         }
         Ok(self.job(filed_as(job), spec)?)
+    }
+
+    /// Links may have been pointed at a copy from before an addition.
+    fn bring_home_the_manifests_of(&self, spec: &JobSpec) -> Result<()> {
+        for extension in spec.additions().iter().map(|it| added_extension(it.digest)) {
+            let mut files = self.places.iter().rev().map(|it| it.manifest.beside(&extension));
+            let Some(home) = files.next().filter(|it| self.places.len() > 1 && it.is_shown_absent()) else {
+                continue;
+            };
+            if let Some(mut file) = files.find_map(|it| fs::File::open(it.to_string()).ok()) {
+                home.create_with(|it| io::copy(&mut file, it).map(drop))
+                    .with_context(|| format!("cannot write {home}"))?;
+            }
+        }
+        Ok(())
     }
 
     fn keep_at(&mut self, place: usize, name: Option<&JobName>, spec: &JobSpec) -> Result<()> {

@@ -12,6 +12,7 @@ use reshuffle_wire::status::CorpusPaths;
 
 use crate::{
     change_files::{ChangeFiles, Entry, Series},
+    course::Course,
     kept_changes::{KeptChanges, are_alike, copy_mark_of, filed_as, have_one_line, is_or_was_a_copy},
     pinning::ManifestPlace,
 };
@@ -42,8 +43,8 @@ pub struct ChangesOfJob<'a> {
 
 impl<'a> ChangesOfJob<'a> {
     /// Reads nothing yet.
-    pub fn beside(manifest: &ManifestPlace, job: &'a Departure) -> Self {
-        Self { files: Series::beside(vec![manifest.clone()], Patience::Reports), job }
+    pub fn beside(course: impl Into<Course>, job: &'a Departure) -> Self {
+        Self { files: Series::beside(course.into(), Patience::Reports), job }
     }
 
     pub fn catch_up(&mut self) -> Result<(), CorpusError> {

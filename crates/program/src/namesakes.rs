@@ -1,4 +1,4 @@
-//! The drops that other machines make under a running job's name, as when a trial runs beside the job itself.
+//! The drops that other machines make under a running job's name, or without one under its settings, as when a trial runs beside the job itself.
 
 use std::{
     sync::{Arc, Mutex, mpsc},
@@ -9,8 +9,8 @@ use reshuffle_plan::{JobSpec, grid::TakenDrops};
 use reshuffle_wire::record::JobName;
 
 use crate::{
+    course::Course,
     kept_changes::{KeptChanges, filed_as},
-    pinning::ManifestPlace,
 };
 
 /// A job that runs has its own changes, so the change files hold none of its releases up for longer.
@@ -25,26 +25,23 @@ pub struct Namesakes {
 }
 
 impl Namesakes {
-    /// Begins to read the change files. The result waits for that, and gives the drops that this job lacks. This
-    /// machine may have the job's manifest or view at `own`.
+    /// Begins to read the change files. The result waits for that, and gives the drops that this job lacks.
     pub fn begin_a_look(
         &self,
-        place: &ManifestPlace,
-        trail: &[String],
-        own: &str,
-        (name, spec): (JobName, JobSpec),
+        course: Course,
+        (name, spec): (Option<JobName>, JobSpec),
     ) -> impl FnOnce() -> TakenDrops + use<> {
         let (began, (done, is_done)) = (Instant::now(), mpsc::channel::<()>());
         let (files, found, ours) = (self.files.clone(), self.found.clone(), spec.clone());
-        let (place, trail, own) = (place.clone(), trail.to_vec(), own.to_owned());
+        let place = course.given.to_string();
         let read = move || {
             let _done = done;
-            let Some((name, mut files)) = filed_as(Some(&name)).zip(files.try_lock().ok()) else { return };
-            files.take_if(|it| it.0 != place.to_string());
-            let open = || KeptChanges::beside(&place).of_the_job_on(&own, ours.corpus).only_to_read();
-            let kept = &mut files.get_or_insert_with(|| (place.to_string(), open())).1;
-            kept.remember(&trail);
-            match kept.drops_beyond(name, &ours) {
+            let Ok(mut files) = files.try_lock() else { return };
+            files.take_if(|it| it.0 != place);
+            let open = || KeptChanges::beside(course.clone()).only_to_read();
+            let kept = &mut files.get_or_insert_with(|| (place, open())).1;
+            kept.remember(&course.trail);
+            match kept.drops_beyond(filed_as(name.as_ref()), &ours) {
                 Ok(drops) => *found.lock().expect("no holder panics") = Some((ours, drops)),
                 Err(error) => tracing::debug!("cannot look for drops under this job's name: {error}"),
             }

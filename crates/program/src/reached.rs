@@ -5,12 +5,17 @@
 
 use std::{thread, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use reshuffle_corpus::Patience;
 use reshuffle_plan::{Epoch, JobId, JobSpec};
 use reshuffle_wire::record::JobName;
 
-use crate::{kept_changes::filed_as, pinning::ManifestPlace, side_files::REACHED};
+use crate::{
+    course::{Course, Places, Standing},
+    kept_changes::filed_as,
+    pinning::ManifestPlace,
+    side_files::REACHED,
+};
 
 /// A read may meet a write.
 const READS: usize = 4;
@@ -19,8 +24,8 @@ const BETWEEN_READS: Duration = Duration::from_millis(30);
 #[derive(Clone)]
 pub struct Reached {
     manifest: ManifestPlace,
-    /// The names that count for the job, if not those on the way to its manifest now.
-    names: Option<Vec<ManifestPlace>>,
+    /// The job's, if not just those on the way to its manifest now.
+    places: Option<Places>,
     extension: String,
     /// All orders of a job share its additions. This is the extension of the note of its plain order.
     of_the_job: String,
@@ -37,21 +42,20 @@ impl Reached {
         let name = filed_as(job).map_or("", JobName::as_str);
         let id = blake3::Hasher::new().update(&order.0).update(name.as_bytes()).finalize();
         let extension = format!("{REACHED}{:.16}", id.to_hex());
-        Self { manifest: manifest.clone(), names: None, of_the_job: extension.clone(), extension }
+        Self { manifest: manifest.clone(), places: None, of_the_job: extension.clone(), extension }
     }
 
-    /// The note beside these names, of which the manifest's own is last.
     #[must_use]
-    pub fn along(&self, names: &[ManifestPlace]) -> Self {
-        Self { names: Some(names.into()), ..self.clone() }
+    pub fn along(&self, places: &Places) -> Self {
+        Self { places: Some(places.clone()), ..self.clone() }
     }
 
-    fn names(&self) -> Result<Vec<ManifestPlace>> {
-        Ok(self.names.clone().map_or_else(|| self.manifest.through_links(), Ok)?)
+    fn places(&self) -> Result<Places> {
+        Ok(self.places.clone().map_or_else(|| Course::from(&self.manifest).places(), Ok)?)
     }
 
     fn home(&self) -> Result<ManifestPlace> {
-        Ok(self.names()?.pop().expect("a manifest has a place"))
+        Ok(self.places()?.home().clone())
     }
 
     fn named(&self, extension: String) -> Self {
@@ -70,13 +74,12 @@ impl Reached {
     }
 
     pub fn file(&self) -> ManifestPlace {
-        self.manifest.beside(&self.extension)
+        self.places.as_ref().map_or(&self.manifest, |it| &it.way_home).beside(&self.extension)
     }
 
     /// Whether the job has noted any epoch there, or beside a manifest that was moved there with its files.
     pub fn exists(&self) -> Result<bool> {
-        let mut places = self.names()?.into_iter();
-        places.try_fold(false, |found, it| {
+        self.places()?.names.iter().try_fold(false, |found, (it, _)| {
             Ok(found || it.read_beside(&self.extension, Patience::Waits)?.is_some())
         })
     }
@@ -98,7 +101,7 @@ impl Reached {
         let mut notes = vec![self.clone(), self.away_from_home(), self.of_other_orders()];
         notes.extend((self.extension != self.of_the_job).then(|| self.named(self.of_the_job.clone())));
         let mut most = 0;
-        for place in self.names()? {
+        for (place, _) in self.places()?.names {
             for note in &notes {
                 most = most.max(note.read_at(&place)?.unwrap_or(0));
             }
@@ -152,7 +155,7 @@ impl Reached {
         earlier.map_or_else(read, Ok)
     }
 
-    /// Writes the note beside each link on the way too, since a link may be pointed at another copy.
+    /// Writes the note at each of the job's own places, since a link may be pointed at another copy.
     pub fn raise_to(&self, epoch: Epoch) -> Result<()> {
         if !self.extension.starts_with(&self.of_the_job) {
             self.of_other_orders().raise_to(epoch)?;
@@ -161,9 +164,10 @@ impl Reached {
             true => Ok(()),
             false => manifest.beside(&self.extension).replace(format!("{epoch}\n").as_bytes()),
         };
-        let mut places = self.names()?;
-        let last = places.pop().expect("a manifest has a place");
-        places.iter().for_each(|link| _ = raise(link));
-        raise(&last)
+        let places = self.places()?;
+        ensure!(places.is_at_home(), "the job's manifest is not at {}", places.way_home);
+        let links = places.names.iter().rev().skip(1).filter(|it| it.1 == Standing::Own);
+        links.for_each(|it| _ = raise(&it.0));
+        raise(places.home())
     }
 }

@@ -13,6 +13,7 @@ use reshuffle_plan::{
 pub use crate::takedowns_found::NO_NAME;
 use crate::{
     change_files::{ChangeFiles, CouldOverwrite, Kind, Series},
+    course::{Course, Standing},
     indexing::outlasting_outages,
     job_corpus::{JobManifests, added_extension},
     kept_changes::is_read_only,
@@ -42,7 +43,6 @@ impl Kind for Takedown {
     const CONTENT: &str = "a takedown";
     const IF_LOST: &str = "let these keys read all files whose names begin with the manifest's, or put it back. If it is lost, \
          write {} into a file of that name and repeat that takedown";
-    const BINDS_BY_THE_NAME: bool = true;
 
     fn is_valid(&self) -> bool {
         self.is_valid()
@@ -59,7 +59,7 @@ type Make = fn(&Manifest, SampleSet) -> Result<Takedown, CorpusError>;
 pub struct Takedowns {
     /// As the user has given it.
     manifest: ManifestPlace,
-    /// Where any links lead.
+    /// The last of the places.
     home: ManifestPlace,
     places: Series<Takedown>,
     is_of_a_copy: bool,
@@ -67,39 +67,32 @@ pub struct Takedowns {
 
 impl Takedowns {
     /// Reads nothing yet, and never waits for a store that is down.
-    pub fn beside(manifest: &ManifestPlace) -> Self {
-        Self::with(manifest, Patience::Reports)
+    pub fn beside(course: impl Into<Course>) -> Self {
+        Self::with(course.into(), Patience::Reports)
     }
 
-    fn with(manifest: &ManifestPlace, patience: Patience) -> Self {
+    fn with(mut course: Course, patience: Patience) -> Self {
         // A private job works on a copy, and has such a link to the manifest that it was given.
-        let original = match manifest.beside("original") {
-            ManifestPlace::Path(link) => {
-                link.read_link().ok().filter(|it| it.is_absolute()).map(ManifestPlace::Path)
-            }
+        let original = match course.given.beside("original") {
+            ManifestPlace::Path(link) => link.read_link().ok().filter(|it| it.is_absolute()),
             ManifestPlace::Url(_) => None,
         };
-        let places = Series::beside(original.iter().chain([manifest]).cloned().collect(), patience);
-        let (is_of_a_copy, manifest) = (original.is_some(), original.unwrap_or_else(|| manifest.clone()));
-        Self { home: manifest.clone(), manifest, places, is_of_a_copy }
-    }
-
-    /// For the job whose manifest or view has this digest, and may be at `own`. Links that have moved on are then noticed.
-    #[must_use]
-    pub fn of_the_job_on(mut self, own: &str, digest: [u8; 32]) -> Self {
-        self.places.insist_on(own, digest);
-        self
-    }
-
-    /// As [`Self::catch_up`], also at the places of a job's `trail`. It adds those to which links now lead.
-    pub fn catch_up_along(&mut self, trail: &mut Vec<String>) -> Result<(), CorpusError> {
-        self.places.trail.clone_from(trail);
-        let outcome = self.catch_up();
-        // A private job keeps nothing beside the manifest that it was given.
-        if !self.is_of_a_copy {
-            trail.clone_from(&self.places.trail);
+        let is_of_a_copy = original.is_some();
+        if let Some(original) = original {
+            (course.given, course.trail) = (ManifestPlace::Path(original), Vec::new());
         }
-        outcome
+        let manifest = course.given.clone();
+        Self { home: manifest.clone(), manifest, places: Series::beside(course, patience), is_of_a_copy }
+    }
+
+    /// As [`Self::catch_up`], at the places of a job's `trail`. It adds those to which links now lead.
+    pub fn catch_up_along(&mut self, trail: &mut Vec<String>) -> Result<(), CorpusError> {
+        // A private job keeps nothing beside the manifest that it was given, so its record has no trail there.
+        if self.is_of_a_copy {
+            return self.catch_up();
+        }
+        self.places.course.trail.clone_from(trail);
+        self.catch_up().map(|()| trail.clone_from(&self.places.course.trail))
     }
 
     /// The `--manifest` that the user has given.
@@ -107,8 +100,8 @@ impl Takedowns {
         &self.manifest
     }
 
-    pub fn read(manifest: &ManifestPlace) -> Result<Self, CorpusError> {
-        let mut takedowns = Self::with(manifest, Patience::Waits);
+    pub fn read(course: impl Into<Course>) -> Result<Self, CorpusError> {
+        let mut takedowns = Self::with(course.into(), Patience::Waits);
         takedowns.catch_up().map(|()| takedowns)
     }
 
@@ -127,10 +120,18 @@ impl Takedowns {
             }
             outcome => outcome.map_err(CorpusError::lasting_if_withheld)?,
         }
-        // A private job's copy comes last, and has no notes.
-        let own = self.places.last().filter(|_| !self.is_of_a_copy).map(|it| it.manifest.clone());
-        self.home = own.map_or_else(|| self.manifest.home(), Ok)?;
+        self.home = self.places.last().map_or(&self.manifest, |it| &it.manifest).clone();
         Ok(())
+    }
+
+    /// The names beside which some lie.
+    pub fn whereabouts(&self) -> String {
+        let with_some = self.places.iter().filter(|it| it.entries().next().is_some());
+        Vec::from_iter(with_some.map(|it| it.manifest.to_string())).join(" and ")
+    }
+
+    fn names(&self) -> Vec<ManifestPlace> {
+        self.places.iter().map(|it| it.manifest.clone()).collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -181,7 +182,7 @@ impl Takedowns {
                     "put it back beside --manifest",
                 )
             };
-            let places = [ManifestPlace::Path(own.into()), self.manifest.clone(), self.home.clone()];
+            let places = [vec![ManifestPlace::Path(own.into())], self.names()].concat();
             let added = JobManifests::added_beside(&places, addition)?.ok_or_else(missing)?;
             let mut found = self.samples_in(&added.added_as(name), true)?;
             found.retain(|it| !it.is_empty());
@@ -205,18 +206,16 @@ impl Takedowns {
     }
 
     /// Each takedown's samples. Fails if nothing shows whether another sample is meant, until that is taken down too. A
-    /// later takedown of its key has said so. In another manifest's folder, a key may mean any sample, and so says nothing.
+    /// later takedown of its key has said so. Beside another manifest, a key may mean any sample, and so says nothing.
     fn samples_in(&self, whole: &Manifest, is_added: bool) -> Result<Vec<SampleSet>, CorpusError> {
         let all = self.all();
-        let others = Vec::from_iter(self.places.iter().map(|it| it.manifest.clone()));
-        let found = find_all(&all, whole, &self.home, &others)?;
-        let own = all.len() - self.places.foreign_entries();
+        let (found, own) = (find_all(&all, whole, &self.home, &self.names())?, self.at(false).count());
         for (number, TakenSamples { rewritten, .. }) in found.iter().enumerate() {
             let open = rewritten.retaining(|&id| !found.iter().any(|it| it.settles(id)));
             if number >= own {
                 if let Some(&first) = open.first() {
                     tracing::warn!(
-                        "{} now leads to another manifest, where {} is taken down with other bytes; if that is this job's \
+                        "{} leads or has led to another manifest, where {} is taken down with other bytes; if that is this job's \
                          sample too, take it down from {}",
                         self.manifest,
                         quoted(&whole.label(first)?.key),
@@ -357,6 +356,12 @@ impl Takedowns {
         self.repeat(Takedown::only_here, whole, &read.retaining(|&id| !unmarked.has(id)))
     }
 
+    /// As [`Self::mark_new_bytes`], for a source that a job is about to add. Its manifest lies beside this `place`.
+    pub fn follow_into_an_addition(place: &ManifestPlace, added: &Manifest, corpus: &Location) -> Result<()> {
+        let Some(mut takedowns) = Self::to_follow(place, added)? else { return Ok(()) };
+        takedowns.mark_new_bytes(&added.clone().added_as(NO_NAME), corpus)
+    }
+
     fn repeat(&mut self, make: Make, whole: &Manifest, samples: &SampleSet) -> Result<()> {
         if samples.is_empty() { Ok(()) } else { self.add_as(make, whole, samples).map(drop) }
     }
@@ -445,7 +450,13 @@ impl Takedowns {
     }
 
     fn all(&self) -> Vec<&Takedown> {
-        self.places.iter().rev().flat_map(ChangeFiles::entries).map(|it| it.1).collect()
+        self.at(false).chain(self.at(true)).collect()
+    }
+
+    fn at(&self, foreign_places: bool) -> impl Iterator<Item = &Takedown> {
+        let places =
+            self.places.iter().rev().filter(move |it| (it.standing == Standing::Foreign) == foreign_places);
+        places.flat_map(ChangeFiles::entries).map(|it| it.1)
     }
 }
 

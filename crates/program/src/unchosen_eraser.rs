@@ -7,7 +7,10 @@ use std::{path::PathBuf, thread, time::Duration};
 use reshuffle_corpus::{CorpusError, Erasure, Manifest};
 use reshuffle_plan::grid::SampleSet;
 
-use crate::{eraser::staging_roots, job_corpus::JobManifests, pinning::ManifestPlace, takedowns::Takedowns};
+use crate::{
+    course::Course, eraser::staging_roots, job_corpus::JobManifests, pinning::ManifestPlace,
+    takedowns::Takedowns,
+};
 
 const VIEW_IN_A_FOLDER_EVERY: Duration = Duration::from_secs(1);
 /// Every sender of a job asks.
@@ -21,7 +24,8 @@ pub fn start(place: ManifestPlace, view: Manifest, staging_root: Option<PathBuf>
         OTHERWISE_EVERY
     };
     reshuffle_threads::spawn(move || {
-        let (_span, mut takedowns) = (span.enter(), Takedowns::beside(&place));
+        let course = Course::of_job(&place, &[], &view.path().to_string_lossy(), view.digest());
+        let (_span, mut takedowns) = (span.enter(), Takedowns::beside(course));
         let (mut erasure, mut located, mut logged) = (Erasure::default(), 0, None);
         loop {
             // It is the master that must be able to read them, and that says if it cannot.

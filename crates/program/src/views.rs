@@ -106,15 +106,17 @@ impl ManifestPlace {
     pub fn find_beside(&self, digest: [u8; 32]) -> Option<Manifest> {
         let whole = self.open_privately().ok();
         let replaced = self.set_aside_as(digest);
-        let names = iter::once_with(|| self.names_of_views());
-        let others =
-            replaced.into_iter().chain(names.flatten().map(|it| self.beside(&format!("{VIEW}{it}"))));
+        let others = replaced.into_iter().chain(iter::once_with(|| self.views()).flatten().map(|it| it.1));
         whole.into_iter().chain(others.flat_map(|it| it.open_privately())).find(|it| it.digest() == digest)
     }
 
-    /// In order, as far as a listing shows them.
-    fn names_of_views(&self) -> Vec<String> {
-        self.list(VIEW, Patience::Waits).ok().flatten().unwrap_or_default().into_keys().collect()
+    /// The name and place of each, beside every name on the way to the manifest, as far as listings show them.
+    fn views(&self) -> Vec<(String, Self)> {
+        let beside = |manifest: Self| {
+            let names = manifest.list(VIEW, Patience::Waits).ok().flatten().unwrap_or_default().into_keys();
+            names.map(move |it| (it.clone(), manifest.beside(&format!("{VIEW}{it}"))))
+        };
+        self.through_links().into_iter().flatten().flat_map(beside).collect()
     }
 
     /// Refuses a view where a manifest was asked for, and the reverse. `found` was opened at [`Self::viewed_as`].
@@ -141,8 +143,7 @@ impl ManifestPlace {
         if let Some(Err(error)) = (!matches!(self.exists(), Ok(true))).then(|| self.open_existing()) {
             return error;
         }
-        let mut others = self.names_of_views();
-        others.truncate(MOST_NAMED);
+        let others = Vec::from_iter(self.views().into_iter().map(|it| it.0).take(MOST_NAMED));
         let others =
             if others.is_empty() { String::new() } else { format!(" (it has {})", others.join(", ")) };
         CorpusError::unusable(

@@ -66,7 +66,7 @@ pub struct Decisions {
     /// tell by this. Absent if the job has none, in records up to 0.3.0, and in those of 0.4.0 without readers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub home: Option<String>,
-    /// The other paths to which links at `home` have led while they had the job's manifest, the latest last. The job keeps
+    /// The paths through which links at `home` have led while they had the job's manifest, the latest last. The job keeps
     /// to those when the links move on.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub trail: Vec<String>,

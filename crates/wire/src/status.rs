@@ -76,7 +76,7 @@ pub struct Status {
     /// The `--manifest` that the record has. The master may have been given another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub home: Option<String>,
-    /// The other paths to which links at `home` have led, the latest last.
+    /// The paths through which links at `home` have led, the latest last.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub trail: Vec<String>,
     /// Only in the answer to an `init`: the master has founded the job while that request waited.
@@ -209,6 +209,9 @@ pub struct LaunchReport {
     /// For a machine that is joining, until its worker is heard: the job's settings, if it has added or dropped samples.
     #[serde(default)]
     pub changed: Option<JobSpec>,
+    /// For a machine that is joining: where links at the job's `--manifest` have led.
+    #[serde(default)]
+    pub trail: Vec<String>,
     /// The job's claim in etcd, as this master read it when it last renewed its lease.
     pub claim: Option<LaunchClaim>,
 }

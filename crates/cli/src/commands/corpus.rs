@@ -20,6 +20,7 @@ use reshuffle_program::{
     logging,
     pinning::ManifestPlace,
     readers::weight_of_source,
+    takedowns::Takedowns,
 };
 use reshuffle_vetting::Verdicts;
 use reshuffle_wire::{
@@ -106,7 +107,7 @@ fn change(args: &Args) -> Result<()> {
     let spec = status.spec.clone().context("this master knows of no job yet; wait for it to begin")?;
     let grid = spec.grid.clone().ok_or(GridError::NoReaders)?;
     let first = args.run.manifest(&status, &spec, args.manifest.as_ref(), args.selection.view())?;
-    let manifests = JobManifests::of(first, &status.corpus, &spec)?;
+    let manifests = JobManifests::of(first, &status, &spec)?;
     let job = Job { spec, grid, manifests, status };
     let status = &job.status;
     args.check_weights(&job)?;
@@ -243,6 +244,8 @@ impl Args {
         }
         if let Some(place) = own_place(&job.status) {
             job.manifests.keep_beside(&place, Some(&manifest)).context("nothing was added")?;
+            Takedowns::follow_into_an_addition(&place, &manifest, &corpus.location)
+                .context("nothing was added")?;
         }
         // For a sender that shares the job's folder, and not this user's cache.
         _ = job.manifests.keep_beside(&job.manifests.own_place(), Some(&manifest));

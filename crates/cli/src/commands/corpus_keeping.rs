@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, ensure};
 use reshuffle_plan::{Epoch, JobSpec, grid::Addition};
 use reshuffle_program::{
-    course::left_by_its_link,
+    course::Course,
     kept_changes::{self, KeptChanges},
     pinning::ManifestPlace,
     reached::Reached,
@@ -22,13 +22,20 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The `--manifest` beside which this job writes its changes, or where that led before it moved on.
 pub fn own_place(status: &Status) -> Option<ManifestPlace> {
+    own_course(status).map(|it| it.way_home())
+}
+
+fn own_course(status: &Status) -> Option<Course> {
     let is_the_originals = kept_changes::copy_mark_of(&status.corpus).is_some();
-    let given = ManifestPlace::pinned_in(&status.corpus).filter(|_| !is_the_originals)?;
-    let left_behind = status
-        .spec
-        .as_ref()
-        .and_then(|it| left_by_its_link(&given, &status.trail, &status.corpus.manifest, it.corpus));
-    Some(left_behind.unwrap_or(given))
+    ManifestPlace::pinned_in(&status.corpus)
+        .filter(|_| !is_the_originals)
+        .map(|it| Course::in_status(&it, status))
+}
+
+fn own_note(status: &Status, spec: &JobSpec) -> Result<Option<(ManifestPlace, Reached)>> {
+    let Some(places) = own_course(status).map(|it| it.places()).transpose()? else { return Ok(None) };
+    let note = Reached::of(&places.way_home, status.job.as_ref(), spec).along(&places);
+    Ok(Some((places.way_home, note)))
 }
 
 /// What the job needs before its changes outlast its disks, if anything. `spec` has the change that is being made.
@@ -63,10 +70,8 @@ pub fn need_for_a_place(status: &Status, spec: &JobSpec) -> Option<&'static str>
 /// Fails if the job has run, but its own note is not beside the manifest. A copy of `up`'s folder may have noted nothing.
 pub fn rule_out_a_missing_mount(status: &Status, spec: &JobSpec) -> Result<()> {
     let has_noted = status.epoch.is_some() && !kept_changes::is_or_was_a_copy(&status.corpus);
-    let Some(place) = own_place(status).filter(|it| has_noted && is_a_file_here(it)) else {
-        return Ok(());
-    };
-    let note = Reached::of(&place, status.job.as_ref(), spec);
+    let own = own_note(status, spec).ok().flatten();
+    let Some((place, note)) = own.filter(|it| has_noted && is_a_file_here(&it.0)) else { return Ok(()) };
     ensure!(
         !lasts(|| !note.exists().unwrap_or(false)),
         "the job's earlier epochs are not noted beside {place}; mount that share here and on the master's machine, and \
@@ -79,8 +84,8 @@ pub fn rule_out_a_missing_mount(status: &Status, spec: &JobSpec) -> Result<()> {
 /// The first epoch that no machines have released, as far as the note or else the user says. Fails if some machines have
 /// evidently run the job without raising the note. Under `--mix` an addition changes no epoch.
 pub fn first_unreleased(status: &Status, spec: &JobSpec, highest: Option<Epoch>) -> Result<Epoch> {
-    let Some(place) = own_place(status) else { return Ok(0) };
-    let (note, offset) = (Reached::of(&place, status.job.as_ref(), spec), spec.epoch_offset());
+    let Some((place, note)) = own_note(status, spec)? else { return Ok(0) };
+    let offset = spec.epoch_offset();
     if let Some(next) = highest.map(|it| it.saturating_add(offset).saturating_add(1)) {
         // It only spares later additions the flag.
         _ = note.close_the_gap_at(next);
@@ -115,8 +120,9 @@ fn lasts(lack: impl Fn() -> bool) -> bool {
 
 /// Fails if another job has made an addition under this one's name, since the files could not take a second.
 pub fn rule_out_a_twin(status: &Status, spec: &JobSpec) -> Result<()> {
-    let Some(place) = own_place(status) else { return Ok(()) };
-    let kept = KeptChanges::beside(&place).look_up(status.job.as_ref(), spec)?;
+    let Some(course) = own_course(status) else { return Ok(()) };
+    let place = course.way_home();
+    let kept = KeptChanges::beside(course).look_up(status.job.as_ref(), spec)?;
     ensure!(
         !kept.is_some_and(|it| it.has_other_additions_than(spec)),
         "the change files of {place} have an addition that this job lacked just now; repeat this, and if another \

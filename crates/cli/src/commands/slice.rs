@@ -7,6 +7,7 @@ use reshuffle_plan::{
     grid::{Dealing, Grid, Order},
 };
 use reshuffle_program::{
+    course::Course,
     flags,
     job_corpus::JobManifests,
     kept_changes::{KeptChanges, is_or_was_a_copy},
@@ -135,7 +136,7 @@ pub fn run(args: Args) -> Result<()> {
             reshuffle_plan::slice(&mut *reshuffle_plan::scheme(spec, &members), spec, &members, epoch, worker)
         }
     };
-    let manifests = JobManifests::of(manifest, &status.corpus, spec)?;
+    let manifests = JobManifests::of(manifest, &status, spec)?;
     let mut out = BufWriter::new(stdout().lock());
     for sample in slice {
         writeln!(out, "{}", quoted(&manifests.label(sample)?.key))?;
@@ -154,7 +155,7 @@ fn with_takedowns(
     let own =
         ManifestPlace::pinned_in(&status.corpus).or(recorded).filter(|_| status.leads || given.is_none());
     own.iter().chain(given).filter(|_| spec.grid.is_some()).try_fold(spec.clone(), |spec, place| {
-        match Takedowns::read(place).and_then(|it| it.bind(&spec, manifest)) {
+        match Takedowns::read(Course::in_status(place, status)).and_then(|it| it.bind(&spec, manifest)) {
             Err(error) if status.leads => {
                 reshuffle_program::logging::warning(&format!(
                     "going by the master's takedowns, since {error}"
@@ -168,7 +169,7 @@ fn with_takedowns(
 
 /// A master that was down, or whose folder is a backup, lacks the changes that were confirmed since.
 fn with_kept_changes(spec: &JobSpec, status: &Status, place: &ManifestPlace) -> Result<JobSpec> {
-    let kept = KeptChanges::beside(place).look_up(status.job.as_ref(), spec)?;
+    let kept = KeptChanges::beside(Course::in_status(place, status)).look_up(status.job.as_ref(), spec)?;
     ensure!(
         !is_or_was_a_copy(&status.corpus)
             || kept.as_ref().is_none_or(|it| it.additions_shared_with(spec) == it.additions().len()),

@@ -93,8 +93,8 @@ pub fn run(Args { manifest: place, keys, corpus, source, no_wait }: Args) -> Res
 /// beside its job's.
 fn open(place: ManifestPlace) -> Result<(ManifestPlace, Manifest)> {
     let whole = place.check_kind(None, place.open_privately()?)?;
-    let text = place.to_string();
-    let first = text.strip_suffix(&format!(".{}", added_extension(whole.digest())));
+    let (names, ending) = ([place.to_string(), place.home()?.to_string()], added_extension(whole.digest()));
+    let first = names.iter().find_map(|it| it.strip_suffix(&ending)?.strip_suffix('.'));
     Ok(match first.and_then(ManifestPlace::recorded_as) {
         Some(first) => (first, whole.added_as(NO_NAME)),
         None => (place, whole),

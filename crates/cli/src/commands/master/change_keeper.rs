@@ -5,12 +5,12 @@ use std::{
     sync::mpsc::{self, Receiver, Sender},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use reshuffle_master::{Errand, Master};
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::JobSpec;
 use reshuffle_program::{
-    course::names_of_job,
+    course::Course,
     kept_changes::{self, KeptChanges},
     pinning::ManifestPlace,
     reached::Reached,
@@ -41,23 +41,21 @@ impl ChangeKeeper {
             for errand in to_do {
                 let name = errand.name.as_ref();
                 let may_write = kept_changes::copy_mark_of(&paths).is_none();
-                let place = match reachable(&errand) {
-                    Ok(place) => place,
-                    Err(error) => {
-                        let kept = log_once(Err(error), &mut logged);
-                        _ = done.send(Outcome { errand, kept });
-                        continue;
-                    }
+                let Some(place) = ManifestPlace::recorded_as(&errand.place) else {
+                    let kept = log_once(Err(anyhow!("it is no path or URL; give --manifest")), &mut logged);
+                    _ = done.send(Outcome { errand, kept });
+                    continue;
                 };
-                let kept = files.entry(errand.place.clone()).or_insert_with(|| {
-                    KeptChanges::beside(&place).of_the_job_on(&paths.manifest, errand.spec.corpus)
-                });
+                let course = Course::of_job(&place, &errand.trail, &paths.manifest, errand.spec.corpus);
+                let kept =
+                    files.entry(errand.place.clone()).or_insert_with(|| KeptChanges::beside(course.clone()));
                 kept.remember(&errand.trail);
-                let outcome = match errand.writes && may_write {
-                    true => rule_out_a_mount_point(&errand, &place, kept, &paths)
-                        .and_then(|()| kept.keep(name, &errand.spec)),
-                    false => kept.look_up(name, &errand.spec).map_err(Into::into),
-                };
+                let outcome =
+                    course.way_home().rule_out_absence().and_then(|()| match errand.writes && may_write {
+                        true => rule_out_a_mount_point(&errand, &course, kept, &paths)
+                            .and_then(|()| kept.keep(name, &errand.spec)),
+                        false => kept.look_up(name, &errand.spec).map_err(Into::into),
+                    });
                 if may_write
                     && errand.is_recorded
                     && matches!(outcome, Ok(None))
@@ -89,35 +87,21 @@ impl ChangeKeeper {
     }
 }
 
-/// Change files that are missing show nothing where the manifest is missing too.
-fn reachable(errand: &Errand) -> Result<ManifestPlace> {
-    let place = ManifestPlace::recorded_as(&errand.place).context("it is no path or URL; give --manifest")?;
-    // Where links have led elsewhere, only reading the files finds out which place counts.
-    if errand.trail.is_empty() {
-        place.rule_out_absence()?;
-    }
-    Ok(place)
-}
-
 /// Fails if a change would be written at a path that lacks the job's note. The command checks that too, but its machine
 /// may not see this path.
 fn rule_out_a_mount_point(
     errand: &Errand,
-    place: &ManifestPlace,
+    course: &Course,
     kept: &mut KeptChanges,
     paths: &CorpusPaths,
 ) -> Result<()> {
+    let place = &course.given;
     if !errand.needs_a_note || matches!(place, ManifestPlace::Url(_)) || kept_changes::is_or_was_a_copy(paths)
     {
         return Ok(());
     }
     let (name, spec) = (errand.name.as_ref(), &errand.spec);
-    let note = Reached::of(place, name, spec).along(&names_of_job(
-        place,
-        &errand.trail,
-        &paths.manifest,
-        spec.corpus,
-    )?);
+    let note = Reached::of(place, name, spec).along(&course.places()?);
     ensure!(
         note.exists()? || spec.changes_beyond(kept.look_up(name, spec)?.as_ref()).is_none(),
         "the job's earlier epochs are not noted beside {place}; mount that share on the master's machine. If it is the \

@@ -8,7 +8,7 @@ use std::{
 use reshuffle_master::{Master, NotedRelease};
 use reshuffle_plan::Epoch;
 use reshuffle_program::{
-    course::names_of_job, kept_changes::copy_mark_of, pinning::ManifestPlace, reached::Reached,
+    course::Course, kept_changes::copy_mark_of, pinning::ManifestPlace, reached::Reached,
 };
 use reshuffle_wire::{record::Decisions, status::CorpusPaths};
 
@@ -22,8 +22,8 @@ pub struct EpochKeeper {
     outcomes: Receiver<(Option<NotedRelease>, bool)>,
     /// The last release that it has seen, whether the job had a name, and its order seed and epoch offset.
     seen: (Option<NotedRelease>, bool, Option<(u64, Epoch)>),
-    /// The record's place when it last looked.
-    home: Option<String>,
+    /// The record's place when it last looked, and the job's trail.
+    home: (Option<String>, Vec<String>),
     /// As in [`Note`].
     start: Option<Epoch>,
     /// The job has had no name under this master, so what was noted of it then counts.
@@ -32,9 +32,7 @@ pub struct EpochKeeper {
 
 struct Note {
     release: Option<NotedRelease>,
-    place: ManifestPlace,
-    /// The job's trail, where this master may have its manifest or view, and the digest of that.
-    course: (Vec<String>, String, [u8; 32]),
+    course: Course,
     own: Reached,
     /// The note of the job before it had a name. Its epochs count.
     former: Option<Reached>,
@@ -47,15 +45,14 @@ struct Note {
 
 impl Note {
     fn write(&self) -> anyhow::Result<()> {
-        let (trail, manifest, digest) = &self.course;
-        let names = names_of_job(&self.place, trail, manifest, *digest)?;
-        if let Some(home @ ManifestPlace::Path(_)) = names.last() {
+        let places = self.course.places()?;
+        if let home @ ManifestPlace::Path(_) = places.home() {
             home.rule_out_absence()?;
         }
-        let own = self.own.along(&names);
-        let epoch = self.former.as_ref().map_or(Ok(0), |it| it.along(&names).read())?.max(self.epoch);
+        let own = self.own.along(&places);
+        let epoch = self.former.as_ref().map_or(Ok(0), |it| it.along(&places).read())?.max(self.epoch);
         let has_any = |notes: &Vec<Reached>| {
-            notes.iter().try_fold(false, |has, it| anyhow::Ok(has || it.along(&names).exists()?))
+            notes.iter().try_fold(false, |has, it| anyhow::Ok(has || it.along(&places).exists()?))
         };
         if self.proofs.as_ref().map_or(Ok(true), has_any)? {
             self.start.map_or(Ok(()), |start| own.note_a_start_at(start))?;
@@ -77,7 +74,7 @@ impl EpochKeeper {
             })
         });
         let seen = (None, false, None);
-        Self { paths, notes, outcomes, seen, home: None, start: None, was_unnamed: false }
+        Self { paths, notes, outcomes, seen, home: Default::default(), start: None, was_unnamed: false }
     }
 
     pub fn deliver(&self, master: &mut Master) {
@@ -88,10 +85,10 @@ impl EpochKeeper {
         let (Some(job), release) = (master.committed(), master.release_to_note()) else { return };
         let order = job.spec.grid.as_ref().map(|grid| (grid.order_seed, grid.epoch_offset));
         let seen = (release, job.name.is_some(), order);
-        if (seen, &job.home) == (self.seen, &self.home) {
+        if (seen, &job.home, master.trail()) == (self.seen, &self.home.0, &self.home.1[..]) {
             return;
         }
-        (self.seen, self.home) = (seen, job.home.clone());
+        (self.seen, self.home) = (seen, (job.home.clone(), master.trail().into()));
         if release.is_none_or(|it| it.serial == 1) {
             // Some programs count their epochs from 1.
             self.start = release.map(|it| it.epoch).filter(|&it| it > job.spec.epoch_offset() + 1);
@@ -115,8 +112,8 @@ impl EpochKeeper {
         let as_found =
             master.job_as_found().map(|(name, order)| Reached::of_order(&place, name.as_ref(), *order));
         let proofs = needs_proof.then(|| as_found.into_iter().chain([own.clone()]).collect());
-        let course = (job.trail.clone(), self.paths.manifest.clone(), job.spec.corpus);
-        Some(Note { release, place, course, own, former, epoch, start: self.start, proofs })
+        let course = Course::of_job(&place, master.trail(), &self.paths.manifest, job.spec.corpus);
+        Some(Note { release, course, own, former, epoch, start: self.start, proofs })
     }
 }
 

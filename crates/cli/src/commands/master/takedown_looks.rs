@@ -8,11 +8,12 @@ use std::{
     time::Instant,
 };
 
-use reshuffle_corpus::{CorpusError, Manifest};
+use reshuffle_corpus::CorpusError;
 use reshuffle_master::{Look, LookFailure, Master};
 use reshuffle_node::Time;
 use reshuffle_plan::grid::{Addition, TakenDrops};
 use reshuffle_program::{
+    course::Course,
     departure::{Move, carry_the_highest_epoch, failure_of},
     namesakes::Namesakes,
     pinning::ManifestPlace,
@@ -91,44 +92,36 @@ impl Shared {
         let place = look.place.as_ref().map(parse).transpose()?;
         let home = look.leaves.as_ref().map(|it| parse(&it.home)).transpose()?;
         home.iter().try_for_each(|home| self.moving.check_the_line(home, place.as_ref()))?;
-        let begin = |(place, job)| self.namesakes.begin_a_look(place, &look.trail, &self.own_manifest, job);
+        let course =
+            place.as_ref().map(|it| Course::of_job(it, &look.trail, &self.own_manifest, look.corpus));
         let running = look.running.take().filter(|_| home.is_none());
-        let of_namesakes = place.as_ref().zip(running).map(begin);
-        let mut drops = place.as_ref().map(|place| self.read(place, look)).transpose()?.unwrap_or_default();
+        let of_namesakes =
+            course.clone().zip(running).map(|(course, job)| self.namesakes.begin_a_look(course, job));
+        let mut drops =
+            course.as_ref().map(|course| self.read(course, look)).transpose()?.unwrap_or_default();
         if let Some((home, job)) = home.as_ref().zip(look.leaves.as_ref()) {
-            let drops_of = |former: &Takedowns| self.drops(former, place.as_ref().unwrap_or(home), look);
-            self.moving.check_nothing_stays(home, place.as_ref(), job, &drops, drops_of)?;
+            let former = Course::of_job(home, &job.trail, &self.own_manifest, look.corpus);
+            let drops_of = |theirs: &Takedowns| self.drops(theirs, course.as_ref().unwrap_or(&former), look);
+            self.moving.check_nothing_stays(&former, place.as_ref(), job, &drops, drops_of)?;
             if !self.moving.is_from_a_silent_place() {
-                let (own, place) = (&self.own_manifest[..], place.as_ref());
-                let left = self.moving.check_nothing_stays_behind_a_link(
-                    (home, own),
-                    place,
-                    job,
-                    &drops,
-                    drops_of,
-                )?;
-                let home = left.as_ref().unwrap_or(home);
-                place.into_iter().try_for_each(|place| carry_the_highest_epoch(home, place, job))?;
+                place.iter().try_for_each(|place| carry_the_highest_epoch(&former, place, job))?;
             }
         }
         drops.take_in(of_namesakes.map(|it| it()).unwrap_or_default());
         Ok(drops)
     }
 
-    fn read(&self, place: &ManifestPlace, look: &mut Look) -> Outcome {
-        let of = (place.to_string(), look.corpus, look.additions.clone());
+    fn read(&self, course: &Course, look: &mut Look) -> Outcome {
+        let of = (course.given.to_string(), look.corpus, look.additions.clone());
         let idle = locked(&self.idle).take().filter(|it| it.of == of);
-        let mut reading = idle.unwrap_or_else(|| Reading {
-            of,
-            takedowns: Takedowns::beside(place).of_the_job_on(&self.own_manifest, look.corpus),
-            drops: None,
-        });
+        let mut reading =
+            idle.unwrap_or_else(|| Reading { of, takedowns: Takedowns::beside(course.clone()), drops: None });
         let Reading { takedowns, drops: known, .. } = &mut reading;
         look.original = Some(takedowns.manifest().to_string());
         let outcome =
             takedowns.catch_up_along(&mut look.trail).map_err(|error| failure_of(&error)).and_then(|()| {
                 let same = known.take().filter(|it| it.0 == takedowns.version());
-                let drops = same.map_or_else(|| self.drops(takedowns, place, look), |it| Ok(it.1))?;
+                let drops = same.map_or_else(|| self.drops(takedowns, course, look), |it| Ok(it.1))?;
                 Ok(known.insert((takedowns.version(), drops)).1.clone())
             });
         // A look that failed beside a long search must not displace what that has found.
@@ -138,8 +131,8 @@ impl Shared {
         outcome
     }
 
-    /// What these takedowns drop from the job, whose manifest is at `place` if this master has no copy.
-    fn drops(&self, takedowns: &Takedowns, place: &ManifestPlace, look: &Look) -> Outcome {
+    /// What these takedowns drop from the job.
+    fn drops(&self, takedowns: &Takedowns, course: &Course, look: &Look) -> Outcome {
         let is_busy =
             |_| LookFailure::Unreachable("the manifest is still being searched for their samples".into());
         let _alone = self.search.try_lock().map_err(is_busy)?;
@@ -150,10 +143,7 @@ impl Shared {
                 "restart the master with the job's --corpus, --manifest and --view",
             )
         };
-        let search = || {
-            let own = Manifest::open(self.own_manifest.as_ref()).ok().filter(|it| it.digest() == look.corpus);
-            takedowns.drops(&own.or_else(|| place.find_beside(look.corpus)).ok_or_else(missing)?)
-        };
+        let search = || takedowns.drops(&course.manifest().ok_or_else(missing)?);
         let first = takedowns.drops_as_written(look.corpus).map_or_else(search, Ok);
         first
             .and_then(|first| takedowns.with_added(first, self.own_manifest.as_ref(), &look.additions))
