@@ -58,6 +58,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [TCP on many threads](tcp-on-many-threads.md): lent sockets, records in place, and blocks of one frame
 - [Vouchers](vouchers.md): checking a peer's labels without the manifest
 - [Slow owners](slow-owners.md): when senders take over under `peers`
+- [Every verdict on a peer lapses](verdicts-on-peers.md): the list, and probes for large packets
 - [A slow relay must not hold up the link](a-slow-relay.md): dividing the cap among relays
 - [Credits from relays](credits-from-relays.md): what waits at a relay, and who gets the cap
 - [A link between sites](a-link-between-sites.md): long round trips
@@ -192,6 +193,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Vetting is a crate of its own, and modules import in one direction](vetting-is-a-crate-of-its-own.md)
 - [Views](views.md)
 - [Only `index` writes a manifest](only-index-writes-a-manifest.md)
+- [A job's places, while links move](a-jobs-places.md)
 - [One door to the manifest's place](one-door-to-the-manifests-place.md)
 - [Takedowns](takedowns.md)
 - [One test for the same sample](one-test-for-the-same-sample.md)
