@@ -217,6 +217,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
 - [An addition took takedowns and views for samples](changes/an-addition-took-takedowns-for-samples.md)
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
+- [A row that was down by its bytes returned under other columns](changes/a-row-that-was-down-by-its-bytes-returned.md)
+- [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
 - [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
 - [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
 - [Only a master's memory knew where a link had led](changes/only-a-masters-memory-knew-where-a-link-led.md)
@@ -535,6 +537,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds were sent plain](transports/rounds-were-sent-plain.md)
 - [A stream was repeated for spare copies](transports/a-stream-repeated-for-spare-copies.md)
 - [A port that drops large packets stopped the job](transports/a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
+- [One pause left a job on small packets for good](transports/small-packets-for-good.md)
+- [An owner's time was granted in advance](transports/an-owners-time-was-granted-in-advance.md): a low `--peer-rate`, and a paused owner of long samples
+- [Silent owners were found one after the other](transports/silent-owners-one-after-the-other.md): a lost rack
 - [An exchange that trickled never counted as stalled](transports/an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 - [After a wipe, a read waited behind other fetches](transports/a-read-waited-behind-other-fetches.md)
 - [Reads that ran ahead held the next round back](transports/reads-held-the-next-round-back.md)
