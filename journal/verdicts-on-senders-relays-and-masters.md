@@ -33,5 +33,7 @@
 
 ## Two leads that were no verdicts
 
+**A lost share was read from the store in every epoch.** [Nobody mirrored it](bugs/corpus/repairs-read-the-store-without-end.md).
+
 **Repairs in sound epochs after a pause.** A ring spans four epochs, so a worker that has missed packets lacks side information for as long. In a simulated job, a pause of a quarter of all nodes added 10, 4, 10 and 1% to four steps, and nothing to the eleven after them.
 `a_pause_costs_bytes_only_until_its_rings_have_ended` holds it to that.

@@ -211,6 +211,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A saved dataset trained on its other splits](corpus/a-saved-dataset-trained-on-its-other-splits.md)
 - [The advice to exclude a denied README was refused too](corpus/the-advice-to-exclude-a-denied-readme-was-refused.md)
 - [`--train-on` made data of token files' indexes](corpus/train-on-made-data-of-token-indexes.md)
+- [Repairs read the store without end](corpus/repairs-read-the-store-without-end.md)
 
 ## Additions, drops and manifests
 

@@ -12,7 +12,7 @@
 //! | `server`, `activity` | answering them, unless this sender's own work is stuck |
 //! | `task`, `parts`, `checksums`, `gathering` | indexing and checking: asking for a file's part, making it, and gathering all |
 //! | `manifests` | passing the finished manifest on |
-//! | `shelf`, `reader` | samples: the copies that this sender holds, and reading from all |
+//! | `shelf`, `single_reads`, `reader` | samples: the copies that this sender holds, and reading from all |
 
 mod activity;
 mod checksums;
@@ -25,6 +25,7 @@ mod peers;
 mod reader;
 mod server;
 mod shelf;
+mod single_reads;
 mod task;
 mod view;
 

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use super::{
     activity::{Activity, STUCK_AFTER},
     link::{Link, Piece, SILENT_AFTER, Supply},
+    single_reads::SingleReads,
 };
 use crate::{
     CorpusError,
@@ -36,6 +37,7 @@ pub struct Shelf {
     /// Reading copies for other senders.
     answering: Activity,
     work: Mutex<Work>,
+    single_reads: Mutex<SingleReads>,
 }
 
 struct Work {
@@ -74,7 +76,7 @@ impl Shelf {
         let ((queue, ahead, files, answering), progress_at) = (Default::default(), Instant::now());
         let work =
             Work { queue, ahead, demand: Demand::Few, files, threads: 0, progress_at, no_room_for: None };
-        Arc::new(Self { corpus, staging, answering, work: work.into() })
+        Arc::new(Self { corpus, staging, answering, work: work.into(), single_reads: Mutex::default() })
     }
 
     pub fn demand(&self) -> Demand {
@@ -84,6 +86,7 @@ impl Shelf {
     /// Mirrors the files `ahead`, in order, until the next call. Those that have been begun are then finished.
     pub fn expect(self: &Arc<Self>, demand: Demand, mut ahead: Vec<File>) {
         ahead.reverse();
+        self.single_reads.lock().unwrap().begin_a_goal(demand == Demand::Few);
         let (mut work, files) = (self.work.lock().unwrap(), ahead.len());
         (work.demand, work.ahead) = (demand, ahead);
         (0..files.min(FILES_AHEAD_AT_ONCE)).for_each(|_| self.add_a_thread(&mut work));
@@ -160,7 +163,11 @@ impl Shelf {
         }
         // A mirror of one sample would save nothing in this epoch.
         let is_too_few = !calls_for_mirrors(demand) && !self.corpus.is_for_validation(piece.sample);
-        if !is_staged && (sample.is_whole_file() || is_too_few || !self.corpus.is_worth_mirrors()) {
+        let is_paid_for =
+            || self.single_reads.lock().unwrap().count(sample.path(), sample.file_bytes(), piece);
+        if !is_staged
+            && (sample.is_whole_file() || !self.corpus.is_worth_mirrors() || is_too_few && !is_paid_for())
+        {
             return Ok(Supply::Absent);
         }
         let mut work = self.work.lock().unwrap();
@@ -180,7 +187,7 @@ impl Shelf {
             }
         }
         // Once no byte has come for long, readers ask the store themselves, and so learn what is wrong with it.
-        let is_coming = is_staged || work.progress_at.elapsed() < STUCK_AFTER;
+        let is_coming = is_staged || !is_too_few && work.progress_at.elapsed() < STUCK_AFTER;
         Ok(if is_coming { Supply::Later } else { Supply::Absent })
     }
 

@@ -270,3 +270,31 @@ fn nobody_waits_for_another_sender_in_a_shared_folder() {
         assert!(draft.exists());
     });
 }
+
+#[test]
+fn repairs_that_come_in_every_epoch_end_by_paying_for_mirrors() {
+    in_s3(|corpus| {
+        put_shards(&corpus, "tar", |it| it);
+        let senders = senders(&corpus, 1);
+        let manifest = index_by(&senders[0], &corpus).unwrap();
+        let folder = &senders[0].staging;
+        copies_in(folder).iter().for_each(|it| fs::remove_file(it).unwrap());
+        let opened =
+            open_among(Some(&senders[0].sharing), &corpus.location, manifest.clone(), folder).unwrap();
+        let repair_half = |times| {
+            opened.expect_reads(reshuffle_samples::Demand::Few);
+            for label in labels(&manifest).iter().step_by(2).flat_map(|it| vec![it; times]) {
+                assert_eq!(blake3::hash(&read(&*opened, label).unwrap()), label.hash);
+            }
+        };
+        repair_half(3);
+        repair_half(1);
+        assert_eq!(copies_in(folder).len(), 0);
+        repair_half(1);
+        let began = std::time::Instant::now();
+        while copies_in(folder).len() < SHARDS {
+            assert!(began.elapsed().as_secs() < 300, "no mirrors are made");
+            thread::sleep(std::time::Duration::from_millis(10));
+        }
+    });
+}
