@@ -24,4 +24,4 @@ The choice and the repeat were not timed apart. The simulation shows that the ch
 **What failed.** At first, fetches could be late at any time. In 5 of 2,000 simulated jobs with a validation split, a worker then fetched part of it twice with no fault in any sender: at the start of a job, senders
 get their rates seconds apart. Sparing only the rule of silence then did not help. Now a worker repeats nothing before it has a slice.
 
-**What is left.** The stream has the same weakness. In those runs every later epoch lost about 20 s, where a pass takes 12, since the slow sender keeps the segments that it was given.
+**What is left.** The stream has the same weakness. In those runs every later epoch lost about 20 s, where a pass takes 12, since the slow sender kept the segments that it was given. [They are now taken back](bugs/transports/a-slow-sender-kept-its-segments.md).

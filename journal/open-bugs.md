@@ -52,11 +52,8 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_plan_holds_for_an_uncoded_repeat_in_rounds` | [Its disks are not followed](bugs/forecasts/uncoded-repeats-in-rounds-were-not-foretold.md). |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bugs/forecasts/a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
 | `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. [A trial of the first failed](a-dropped-key-stays-dropped.md). |
-| `after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought` | A hurried fetch is not cut down to the samples that the worker still lacks. |
-| `a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender` | A relay counts the time for which the stream fills a sender's window against that sender's speed. It showed in 75 of 200 courses of one job. |
 | `a_worker_that_is_behind_and_has_to_fetch_keeps_the_next_stream` | A fetch's answer comes behind the next stream on the same link, so the worker [reads past that](running-on.md#the-design). It then cost 11% more than the same damage with no delay. No fix was tried. |
 | `bursts_that_are_taken_back_from_a_relay_count_as_link_bytes` | A relay counts a burst only as it passes it on, and [its lag](credits-from-relays.md#the-design) is that of its median worker. It showed in 4 of about 8,000 simulated jobs with slow ports. No fix was tried. |
-| `a_sender_that_has_all_of_a_pass_gets_the_whole_cap` | `LEAST_WEIGHT` leaves each an eighth of the busiest one's share, for fetches. Reads then waited up to 62 ms longer than the judge allows. No fix was tried. |
 | `a_read_that_has_waited_for_its_round_is_left_to_the_stream` | Five workers each fetched the first sample of the last round, for which a `Locate` was waiting, as they turned to that round. It was traced no further. |
 | `test_one_file_that_only_all_disks_together_can_hold_is_read_once` | A file has one holder, and [a mirror is a whole file](mirrors-that-give-way.md). |
 | `test_scattered_samples_are_read_in_ranges_with_no_room_for_mirrors` | Workers fetch those samples by id, and [only mirrors turn that into ranges](the-store-in-a-whole-life.md#what-is-left). |

@@ -558,6 +558,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [Idle senders kept the cap](transports/idle-senders-kept-the-cap.md)
+- [A slow sender kept its segments](transports/a-slow-sender-kept-its-segments.md)
+- [A full link made a sender look slow](transports/a-full-link-made-a-sender-look-slow.md)
+- [A fetch sent what had come](transports/a-fetch-sent-what-had-come.md)
 - [Patience with reads never lapsed](transports/patience-with-reads-never-lapsed.md)
 - [A sender whose bursts waited was taken for dead](transports/a-waiting-sender-was-taken-for-dead.md)
 - [An early start that lacked only its repeats cost another pass](transports/an-early-start-that-lacked-only-its-repeats.md)

@@ -43,6 +43,8 @@ pub struct Backlog {
 struct OpenFetch {
     bytes: u64,
     asked_at: Time,
+    /// For how much of the time since then its sender was waiting for the link.
+    held_up_for: Duration,
     is_late: bool,
 }
 
@@ -64,7 +66,15 @@ impl Backlog {
         }
         let bytes = bytes.max(1);
         self.open_bytes = self.open_bytes.saturating_add(bytes);
-        self.open.insert(number, OpenFetch { bytes, asked_at: now, is_late: false });
+        self.open
+            .insert(number, OpenFetch { bytes, asked_at: now, held_up_for: Duration::ZERO, is_late: false });
+    }
+
+    /// The sender has waited for the link all this time, which makes none of its fetches late. To repeat them would only add to that wait.
+    pub fn excuse(&mut self, since: Time, now: Time) {
+        for fetch in self.open.values_mut() {
+            fetch.held_up_for += now.saturating_sub(since.max(fetch.asked_at));
+        }
     }
 
     /// The fetch's asker has gone. Returns its bytes.
@@ -132,7 +142,7 @@ pub fn take_late<'a>(now: Time, backlogs: impl Iterator<Item = &'a mut Backlog>)
     for (backlog, &(_, own_s, _)) in backlogs.iter_mut().zip(&speeds) {
         let quicker = Vec::from_iter(speeds.iter().filter(|&&(_, each_s, _)| LATE_BY * each_s < own_s));
         for (&number, fetch) in backlog.open.iter_mut().filter(|(_, it)| !it.is_late && !quicker.is_empty()) {
-            let age = now.saturating_sub(fetch.asked_at);
+            let age = now.saturating_sub(fetch.asked_at + fetch.held_up_for);
             let has_overtaken = |&&(delivered_at, each_s, open_bytes): &&(Time, f64, u64)| {
                 let wait_s = each_s * open_bytes.saturating_add(fetch.bytes) as f64;
                 delivered_at > fetch.asked_at && EQUAL_WITHIN * wait_s < age.as_secs_f64()

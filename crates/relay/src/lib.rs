@@ -268,6 +268,11 @@ impl Relay {
                     out.send(sender, &FromRelay::Hurry { ticket });
                 }
             }
+            ToRelay::Holds { number, samples } => {
+                if let Some((sender, ticket)) = self.senders.find_fetch(link, number) {
+                    out.send(sender, &FromRelay::Holds { ticket, samples });
+                }
+            }
             _ => return Err(Malformed("message from a worker")),
         }
         Ok(())

@@ -176,7 +176,11 @@ impl Senders {
         if now < self.look_for_late_at || self.fetches.is_empty() {
             return Vec::new();
         }
-        self.look_for_late_at = now + LOOK_FOR_LATE_EVERY;
+        let looked_at = mem::replace(&mut self.look_for_late_at, now + LOOK_FOR_LATE_EVERY)
+            .saturating_sub(LOOK_FOR_LATE_EVERY);
+        for sender in self.links.values_mut().filter(|it| it.received_bytes > it.forwarded_bytes) {
+            sender.backlog.excuse(looked_at, now);
+        }
         let late = backlog::take_late(now, self.links.values_mut().map(|sender| &mut sender.backlog));
         let end = |ticket| {
             let fetch = self.fetches.get_mut(&ticket).expect("a backlog has only open fetches");

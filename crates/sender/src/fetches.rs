@@ -1,11 +1,12 @@
 //! Answers single workers' fetches, with plain samples, in the order of asking. Those that reads wait for overtake
 //! the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use reshuffle_marks::mark;
 use reshuffle_node::{Outbox, Time};
 use reshuffle_plan::{MAX_GROUP_SAMPLES, SampleId, SizeProfile};
-use reshuffle_wire::relay::{Address, FetchList, Receivers};
+use reshuffle_wire::relay::{Address, FetchList, MAX_FETCH_SAMPLES, Receivers};
 use smallvec::smallvec;
 
 use super::{
@@ -23,8 +24,8 @@ const MAX_BACKLOG_BYTES: usize = 32 << 20;
 const URGENT_IN_A_ROW: usize = 8;
 
 pub struct FetchServer {
-    /// All that have been accepted and not ended, wherever they are, and whether each is urgent.
-    open: BTreeMap<FetchId, bool>,
+    /// All that have been accepted and not ended, wherever they are.
+    open: BTreeMap<FetchId, OpenFetch>,
     /// Fetches that wait for the pool. They are kept as they were asked, at four bytes a sample, since a batch
     /// takes thirty times that.
     backlog: FairQueue<Fetch>,
@@ -38,8 +39,15 @@ pub struct Fetch {
     pub wanted: FetchList,
 }
 
+struct OpenFetch {
+    is_urgent: bool,
+    /// The samples that have reached its worker since it asked.
+    held: BTreeSet<SampleId>,
+}
+
 enum Answer {
-    Samples(Burst),
+    /// With the first of them. Only labels come several at a time.
+    Samples(SampleId, Burst),
     End,
 }
 
@@ -91,14 +99,21 @@ impl FetchServer {
         }
         self.backlog_bytes += fetch.memory_bytes();
         let is_urgent = fetch.wanted.is_urgent;
-        self.open.insert(fetch.id, is_urgent);
+        self.open.insert(fetch.id, OpenFetch { is_urgent, held: BTreeSet::new() });
         self.backlog.push(fetch, is_urgent);
     }
 
     pub fn hurry(&mut self, id: FetchId) {
-        if self.open.get_mut(&id).is_some_and(|is_urgent| !std::mem::replace(is_urgent, true)) {
+        if self.open.get_mut(&id).is_some_and(|open| !std::mem::replace(&mut open.is_urgent, true)) {
             self.backlog.hurry(|fetch| fetch.id == id);
             self.queue.hurry(|&(of, _)| of == id);
+        }
+    }
+
+    pub fn leave_out(&mut self, id: FetchId, samples: Vec<SampleId>) {
+        if let Some(OpenFetch { held, .. }) = self.open.get_mut(&id) {
+            let room = MAX_FETCH_SAMPLES - held.len();
+            held.extend(samples.into_iter().take(room));
         }
     }
 
@@ -144,7 +159,8 @@ impl FetchServer {
         transport: &dyn Transport,
     ) {
         self.queue.take_back(&batch);
-        let Some(&is_urgent) = self.open.get(&id).filter(|_| transport.room_for_fetch(id) != Room::Closed)
+        let Some(&OpenFetch { is_urgent, .. }) =
+            self.open.get(&id).filter(|_| transport.room_for_fetch(id) != Room::Closed)
         else {
             self.open.remove(&id);
             return;
@@ -152,7 +168,7 @@ impl FetchServer {
         for block in &batch.encoded {
             let burst = block.burst();
             let bytes = burst.frames.len();
-            self.queue.push_ready((id, Answer::Samples(burst)), bytes, is_urgent);
+            self.queue.push_ready((id, Answer::Samples(block.item.samples[0], burst)), bytes, is_urgent);
         }
         repairs.keep(std::mem::take(&mut batch.encoded));
         if batch.is_done() {
@@ -181,7 +197,12 @@ impl FetchServer {
         match self.queue.pop_ready(now)? {
             (id, Answer::End) => self.end(id, transport, out),
             _ if room == Room::Closed => {}
-            (id, Answer::Samples(burst)) => {
+            (id, Answer::Samples(sample, _))
+                if self.open.get(&id).is_some_and(|it| it.held.contains(&sample)) =>
+            {
+                mark!("a fetch leaves out what the stream has brought");
+            }
+            (id, Answer::Samples(_, burst)) => {
                 bytes = burst.frames.len();
                 transport.send_fetched(now, id, burst, out);
             }

@@ -366,6 +366,7 @@ impl Sender {
                     self.fetches.accept(Fetch { id, from, wanted }, transport, out)
                 }
                 Event::Hurry(id) => self.fetches.hurry(id),
+                Event::Holds(id, samples) => self.fetches.leave_out(id, samples),
                 Event::Repair { asker, request } => self.repairs.answer(asker, request, transport, out),
                 Event::CheckLabels { id, claims } => self.labels.accept(id, claims, transport, out),
             }

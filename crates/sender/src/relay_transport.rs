@@ -250,6 +250,9 @@ impl Transport for RelayTransport {
                 self.events.push_back(Event::Repair { asker: Asker { link, address: from }, request });
             }
             Ok(FromRelay::Hurry { ticket }) => self.events.push_back(Event::Hurry(FetchId { link, ticket })),
+            Ok(FromRelay::Holds { ticket, samples }) => {
+                self.events.push_back(Event::Holds(FetchId { link, ticket }, samples));
+            }
             Ok(FromRelay::Fetch { from, ticket, wanted }) => {
                 self.events.push_back(Event::Fetch { id: FetchId { link, ticket }, from, wanted });
             }

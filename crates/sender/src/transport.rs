@@ -56,6 +56,8 @@ pub enum Event {
     Fetch { id: FetchId, from: Address, wanted: FetchList },
     /// A read has come to wait for this fetch.
     Hurry(FetchId),
+    /// The worker holds these samples of this fetch by now.
+    Holds(FetchId, Vec<reshuffle_plan::SampleId>),
     /// A worker has lost frames. It waits until [`Transport::end_repair`].
     Repair { asker: Asker, request: RepairRequest },
     /// A worker's peers have said this. It waits until [`Transport::send_verdict`].

@@ -123,6 +123,9 @@ impl WorkerLinks {
             ToRelay::Hurry { number } => {
                 return Heard::Request(Event::Hurry(FetchId { link, ticket: number }));
             }
+            ToRelay::Holds { number, samples } => {
+                return Heard::Request(Event::Holds(FetchId { link, ticket: number }, samples));
+            }
             ToRelay::CheckLabels { number, claims } => {
                 return match self.open_request(link, number) {
                     Some(id) => Heard::Request(Event::CheckLabels { id, claims }),

@@ -36,16 +36,14 @@ fn after_a_wipe_an_early_read_does_not_wait_behind_other_fetches() {
     }
 }
 
-/// Late in the next epoch's stream, that has brought many samples which the hurried fetch still sends before the awaited one.
+/// Late in the next epoch's stream, that has brought many samples which the hurried fetch would send before the awaited one.
 #[test]
-#[ignore = "a known issue"]
 fn after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought() {
     assert_eq!(read_on_after_a_wipe(2 * PASS).err(), None);
 }
 
-/// The stream has filled the sender's window, so the relay takes that sender for a slow one.
+/// The stream has filled the sender's window, which must not make the relay take that sender for a slow one.
 #[test]
-#[ignore = "a known issue"]
 fn a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender() {
     assert_eq!(reshuffle_sim::breach_in_other_courses(400_390_060_506, 0..20), None);
 }
@@ -65,7 +63,6 @@ fn a_read_that_has_waited_for_its_round_is_left_to_the_stream() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_sender_that_has_all_of_a_pass_gets_the_whole_cap() {
     let breach = |job| reshuffle_sim::breach_in_other_courses(job, job..job + 20);
     assert_eq!([30_062_700_032, 30_062_700_155].map(breach), [None, None]);

@@ -171,6 +171,7 @@ fn needed_at_relay(message: &ToRelay) -> Permission {
         | ToRelay::Repair(_)
         | ToRelay::CheckLabels { .. }
         | ToRelay::Hurry { .. }
+        | ToRelay::Holds { .. }
         | ToRelay::Fetch { .. } => ACT_AS_WORKER,
         ToRelay::Ping => USE_RELAY,
     }

@@ -79,6 +79,13 @@ pub enum ToRelay {
     /// From a worker, a few times a second while it has yet to turn to the stream that the link has run on into. That
     /// stream is in no hurry, so it pauses rather than overflow this worker's queue.
     AwaitsItsTurn,
+
+    /// From a worker: it holds these samples of this `Fetch` by now, so they need not be sent.
+    Holds {
+        number: u64,
+        #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
+        samples: Vec<SampleId>,
+    },
 }
 
 /// A sender asks to send one burst of the stream, of about so many bytes.
@@ -256,6 +263,12 @@ pub enum FromRelay {
     Terms(Terms),
     /// To a sender: its [`Offer`] is granted. It sends any one burst of the stream at once, or gives the credit up.
     Credit { number: u64 },
+    /// To a sender: the worker holds these samples of this `Fetch` by now.
+    Holds {
+        ticket: u64,
+        #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
+        samples: Vec<SampleId>,
+    },
 }
 
 impl Message for FromRelay {

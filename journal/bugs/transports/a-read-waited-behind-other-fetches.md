@@ -12,7 +12,7 @@
 So the test is now a script, `crates/sim/src/long_waits.rs`, in which three workers are wiped at once.
 
 **What the script also showed.** Its first version ran until the slices were read, and failed 47 s after the wipe: a read had waited 15.2 s. Beside the next epoch's stream, hurried fetches get a ninth of the link, here 5.4 s a sample for each worker.
-The stream had brought positions 7 to 10, and the fetch sent them again before position 11. A sender is never told that part of a fetch is no longer wanted. That is open, as `after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought`.
+The stream had brought positions 7 to 10, and the fetch sent them again before position 11. That was [fixed later](a-fetch-sent-what-had-come.md).
 The test of the fix covers the first 30 s.
 
 **Cost.** One short message for each such fetch, which other fetches then wait behind.

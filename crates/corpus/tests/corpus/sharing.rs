@@ -281,16 +281,15 @@ fn repairs_that_come_in_every_epoch_end_by_paying_for_mirrors() {
         copies_in(folder).iter().for_each(|it| fs::remove_file(it).unwrap());
         let opened =
             open_among(Some(&senders[0].sharing), &corpus.location, manifest.clone(), folder).unwrap();
-        let repair_half = |times| {
+        let repair_all = |times| {
             opened.expect_reads(reshuffle_samples::Demand::Few);
-            for label in labels(&manifest).iter().step_by(2).flat_map(|it| vec![it; times]) {
+            for label in labels(&manifest).iter().flat_map(|it| vec![it; times]) {
                 assert_eq!(blake3::hash(&read(&*opened, label).unwrap()), label.hash);
             }
         };
-        repair_half(3);
-        repair_half(1);
+        repair_all(3);
         assert_eq!(copies_in(folder).len(), 0);
-        repair_half(1);
+        repair_all(1);
         let began = std::time::Instant::now();
         while copies_in(folder).len() < SHARDS {
             assert!(began.elapsed().as_secs() < 300, "no mirrors are made");

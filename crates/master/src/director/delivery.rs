@@ -175,11 +175,13 @@ impl Director {
             return;
         }
         let Some(delivery) = self.delivery.as_mut().map(Delivery::sending_mut) else { return };
+        let ready = delivery.segments.without_the_slow(ready);
         let mut urgent = delivery.segments.hand_out_overdue(&ready, &awaited);
         urgent.extend(delivery.segments.hand_out_awaited(&ready, &awaited, segment_limit));
         // Any other urgent chunk would overtake those for which other reads wait already.
         let waited_for = delivery.segments.holders_of(&awaited);
         let fresh = delivery.segments.hand_out(&ready, segment_limit);
+        let laggards = delivery.segments.find_laggards(now, &ready);
         for (link, segments) in urgent {
             self.order(link, Order::SendSegments { segments, is_urgent: true, skips_unreadable }, out);
         }
@@ -187,6 +189,7 @@ impl Director {
             let is_urgent = !waited_for.contains(&link) && awaited.iter().any(|it| segments.contains(it));
             self.order(link, Order::SendSegments { segments, is_urgent, skips_unreadable }, out);
         }
+        self.take_work_back(|link| laggards.contains(link));
     }
 
     /// Has senders skip what they cannot read, once all have failed at different files. They need not do so at the

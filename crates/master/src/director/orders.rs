@@ -86,6 +86,8 @@ impl Director {
                 }
             }
         }
+        self.relay_rates.is_streaming =
+            self.sending().is_some_and(|it| it.segments.senders().any(|link| it.segments.has_work_for(link)));
         self.relay_rates.weigh(now);
     }
 

@@ -14,6 +14,8 @@ const HAS_RECOVERED_AFTER_WEIGHINGS: u32 = 12;
 const WHEN_RECOVERED: f64 = 1.08;
 /// Repairs and fetches cannot go round a slow relay, so it must keep something.
 const LEAST_WEIGHT: f64 = 0.125;
+/// What those with no segments keep together, while others have some.
+const ALL_UNFED_WEIGHT: f64 = 1.0 / 32.0;
 const UNFED_FOR_WEIGHINGS: u32 = 3;
 
 #[derive(Default)]
@@ -22,6 +24,8 @@ pub struct RelayRates {
     /// The relays that have left, but whose shares are not yet free.
     held_until: BTreeMap<LinkId, Time>,
     weigh_at: Time,
+    /// Whether any has segments. Otherwise they only answer fetches, which may come to each at any moment.
+    pub is_streaming: bool,
 }
 
 struct Weight {
@@ -100,11 +104,13 @@ impl RelayRates {
     /// The relay's part of the cap.
     /// Together they are never more than the cap.
     pub fn of(&self, relay: LinkId, cap: u64) -> u64 {
+        let unfed = self.relays.values().filter(|claim| claim.unfed_for > 0).count();
         let weight = |claim: &Weight| match claim.unfed_for {
+            1.. if self.is_streaming => ALL_UNFED_WEIGHT / unfed as f64,
             1.. => LEAST_WEIGHT,
             0 => claim.weight,
         };
-        let parts = |claim| (weight(claim) * 1024.0) as u128;
+        let parts = |claim| (weight(claim) * 1048576.0).ceil() as u128;
         let all: u128 = self.relays.values().map(parts).sum();
         self.relays.get(&relay).map_or(0, |claim| (u128::from(cap) * parts(claim) / all) as u64)
     }
@@ -162,6 +168,14 @@ mod tests {
         }
         (0..2).for_each(|_| shares.weigh(shares.weigh_at));
         assert_eq!(shares.of(LinkId(0), CAP), CAP / 2);
+    }
+
+    #[test]
+    fn idle_senders_together_keep_a_small_part_of_a_stream() {
+        let mut shares = RelayRates { is_streaming: true, ..Default::default() };
+        (0..64).for_each(|relay| shares.join(LinkId(relay)));
+        (1..64).for_each(|relay| shares.unfed(LinkId(relay)));
+        assert!(shares.of(LinkId(0), CAP) > CAP * 96 / 100 && shares.of(LinkId(1), CAP) > 0);
     }
 
     #[test]

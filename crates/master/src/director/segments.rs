@@ -2,6 +2,7 @@
 //! one's are soon taken by the others.
 
 mod by_files;
+mod tail;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +13,7 @@ use reshuffle_node::LinkId;
 use reshuffle_plan::SEGMENTS;
 use reshuffle_wire::block::MAX_PAYLOAD_BYTES;
 
-use self::by_files::ByFiles;
+use self::{by_files::ByFiles, tail::Tail};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_CHUNK_SEGMENTS: u64 = 64;
@@ -46,6 +47,8 @@ pub struct SegmentScheduler {
     planning: BTreeSet<LinkId>,
     /// What is kept besides for a stream in file order.
     by_files: ByFiles,
+    /// And for one in any other.
+    tail: Tail,
 }
 
 #[derive(Default)]
@@ -112,6 +115,7 @@ impl SegmentScheduler {
             retried,
             planning,
             by_files: ByFiles::default(),
+            tail: Tail::default(),
         }
     }
 

@@ -1,9 +1,12 @@
 //! Fetching plain what the stream will not bring. This one path catches up after every fault.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use reshuffle_marks::mark;
-use reshuffle_node::{Outbox, Time, window_estimator::WindowEstimator};
+use reshuffle_node::{Outbox, Time, machine::ms, window_estimator::WindowEstimator};
 use reshuffle_plan::{DiskPlan, RecordId, SampleId};
 use reshuffle_wire::{
     control::EarlyStart,
@@ -33,6 +36,8 @@ const URGENT_FETCHES_AT_ONCE: usize = 2;
 /// Senders answer in the order of asking. In an early start other workers' reads wait behind each fetch, so the
 /// least is then no more than this part of a slice.
 const FETCHES_A_SLICE: u64 = 256;
+/// How often a sender hears which samples of a long fetch have come meanwhile.
+const WITHDRAW_EVERY: Duration = ms(500);
 
 #[derive(Default)]
 pub struct Fetcher {
@@ -134,6 +139,8 @@ struct Fetch {
     is_retry: bool,
     most_bytes: u64,
     asked_at: Time,
+    /// The samples that its sender still takes to be lacking, and when that was last looked at.
+    lacked: (Vec<SampleId>, Time),
     /// Once the transport has brought all that it will: what the disk must get through before we know the result.
     ended_at: Option<Mark>,
 }
@@ -290,6 +297,7 @@ impl Fetcher {
             let most_bytes = most_bytes(&wanted.samples, cache);
             let (samples, is_urgent) = (wanted.samples.clone(), wanted.is_urgent);
             let fetch = Fetch {
+                lacked: (samples.clone(), now),
                 samples,
                 is_urgent,
                 is_hurried: false,
@@ -302,6 +310,7 @@ impl Fetcher {
             let bytes = wanted.estimate_bytes(cache.sizes());
             self.fetches.insert(transport.fetch(now, FetchList { planned, ..wanted }, bytes, out), fetch);
         }
+        self.withdraw_what_has_come(now, cache, transport, out);
         self.hurry_first_read(reading, transport, out);
         let list_at = self.to_fetch_throttle.due_at(cache.policy.shortages);
         list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
@@ -318,6 +327,27 @@ impl Fetcher {
         for &sample in ahead.rev().filter(|it| is_lost(**it, plan) && !self.fetching.contains(it)) {
             if peers.would_refill(sample) { &mut self.to_refill } else { &mut self.to_fetch }
                 .push_front(sample);
+        }
+    }
+
+    /// On a slow link the next epoch's stream may overtake a fetch.
+    fn withdraw_what_has_come(
+        &mut self,
+        now: Time,
+        cache: &SampleCache,
+        transport: &mut Upstream,
+        out: &mut Outbox,
+    ) {
+        for (&id, Fetch { lacked: (samples, looked_at), .. }) in &mut self.fetches {
+            if now >= *looked_at + WITHDRAW_EVERY {
+                *looked_at = now;
+                let is_whole =
+                    |it: &mut SampleId| cache.plan().holds(*it) && cache.store().first_gap(*it).is_none();
+                let held = Vec::from_iter(samples.extract_if(.., is_whole));
+                if !held.is_empty() {
+                    transport.withdraw(id, held, out);
+                }
+            }
         }
     }
 

@@ -21,6 +21,7 @@ use reshuffle_node::{
     machine::ms,
     relay_links::{RELAYS_FIND_A_MASTER_WITHIN, RelayLinks},
 };
+use reshuffle_plan::SampleId;
 use reshuffle_wire::{
     access::Role,
     control::{EarlyStart, LinkSettings, RelayAddress, TransportKind},
@@ -276,9 +277,18 @@ impl Upstream {
 
     /// Makes a fetch that is under way urgent.
     pub fn hurry(&mut self, id: RequestId, out: &mut Outbox) {
+        self.amend(id, &ToRelay::Hurry { number: id }, out);
+    }
+
+    /// Takes these samples out of a fetch that is under way.
+    pub fn withdraw(&mut self, id: RequestId, samples: Vec<SampleId>, out: &mut Outbox) {
+        self.amend(id, &ToRelay::Holds { number: id, samples }, out);
+    }
+
+    fn amend(&mut self, id: RequestId, message: &ToRelay, out: &mut Outbox) {
         let is_open = |fetch: &Request| fetch.id == id && fetch.answered_at.is_none();
         if let Some(link) = self.links.confirmed().find(|link| link.state.fetches.iter().any(is_open)) {
-            out.send(link.id, &ToRelay::Hurry { number: id });
+            out.send(link.id, message);
         }
     }
 
