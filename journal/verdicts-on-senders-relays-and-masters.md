@@ -15,6 +15,7 @@
 | worker, relay | a sender brings nothing | after 32 requests, or with the link |
 | | a sender is slow to answer | with its next answers, or after 10 s without work |
 | worker | datagrams are forged, or do not arrive | after 256 and 64 blocks |
+| | **the master holds an early start up** | [once it is back](bugs/transports/repeats-were-fetched-though-the-master-was-back.md). Our reading missed this one, and the simulation found it |
 | relay | a sender is silent, or sits on a credit | it dials again; after 0.5 s |
 | | it is slow itself, by the master's word | with the next word, or with the master |
 | sender | a holder is lost | once it answers a call, made every second, or the master hears it again |

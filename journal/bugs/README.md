@@ -558,6 +558,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [Repeats were fetched though the master was back](transports/repeats-were-fetched-though-the-master-was-back.md)
 - [Idle senders kept the cap](transports/idle-senders-kept-the-cap.md)
 - [A slow sender kept its segments](transports/a-slow-sender-kept-its-segments.md)
 - [A full link made a sender look slow](transports/a-full-link-made-a-sender-look-slow.md)

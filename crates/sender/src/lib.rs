@@ -503,6 +503,7 @@ impl Sender {
             is_blocked: self.read_errors.is_blocked(),
             reads_on: self.read_errors.reads_on() && !self.watchdog.hangs(),
             waits_for_a_plan: self.stream.waits_for_a_plan(),
+            waits_for_reads: self.stream.is_encoding() && !self.stream.has_ready(),
             store,
             store_busy_ms: store_busy.as_millis() as u64,
             memory_bytes: Some(self.memory.bytes),
@@ -517,6 +518,7 @@ impl Sender {
         self.last_report.store_busy_ms = report.store_busy_ms;
         self.last_report.unreported_segments = report.unreported_segments;
         self.last_report.waits_for_a_plan = report.waits_for_a_plan;
+        self.last_report.waits_for_reads = report.waits_for_reads;
         if let (Some(last), Some(offer)) = (&mut self.last_report.file_order, &report.file_order) {
             last.in_memory = offer.in_memory;
         }

@@ -444,6 +444,9 @@ pub struct SenderReport {
     /// no read.
     #[serde(default)]
     pub waits_for_a_plan: bool,
+    /// The sender's stream has reads under way and nothing to send, so it is not the link that holds it up.
+    #[serde(default)]
+    pub waits_for_reads: bool,
     #[serde(default)]
     pub store: crate::status::StoreTraffic,
     /// For how many of its milliseconds some read of the store was under way.

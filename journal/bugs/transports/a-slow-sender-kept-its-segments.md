@@ -7,7 +7,7 @@
 **Cause.** Speeds are unknown as a stream begins, so the slow one got as many chunks as the other. Only an early start and a pass in file order ever took any back.
 
 **Fix.** Once all segments are handed out and a sender has been idle for a second, another loses its chunks if it has sent under a quarter of what the others have since it got the oldest. Each chunk moves once.
-The measure is in bytes, and not in time, since a link that rests would otherwise make the last busy sender slow.
+It must also say that it waits for its reads. We first went by the bytes alone, and in a simulated job whose relay paused for slow disks, a sound sender lost the chunk that it had just been given. So a sender with a slow port still keeps its segments.
 
 **Tests.** Those of `master/src/director/segments/tail.rs`.
 

@@ -181,7 +181,10 @@ impl Director {
         // Any other urgent chunk would overtake those for which other reads wait already.
         let waited_for = delivery.segments.holders_of(&awaited);
         let fresh = delivery.segments.hand_out(&ready, segment_limit);
-        let laggards = delivery.segments.find_laggards(now, &ready);
+        let waits_for_reads = |link: &LinkId| {
+            self.nodes.get(link).and_then(|it| it.kind.report()).is_some_and(|it| it.waits_for_reads)
+        };
+        let laggards = delivery.segments.find_laggards(now, &ready, waits_for_reads);
         for (link, segments) in urgent {
             self.order(link, Order::SendSegments { segments, is_urgent: true, skips_unreadable }, out);
         }

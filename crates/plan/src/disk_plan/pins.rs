@@ -27,6 +27,8 @@ pub(super) struct Pins {
     /// Pinned samples that trainers have discarded, the first to go first.
     kept_discards: VecDeque<RecordId>,
     follow_the_stream: bool,
+    /// See [`DiskPlan::fetch_repeats_while`].
+    fetches_repeats: bool,
     /// See [`DiskPlan::leave_room_for_fillers`].
     pub filler_bytes: u64,
 }
@@ -78,12 +80,12 @@ impl DiskPlan {
     /// Whether only the next leg will bring it. With rounds, reads have a rule of their own for that.
     pub fn is_left_to_the_repeats(&self, record: RecordId) -> bool {
         let is_seen_to = || self.is_in_slice(record) || self.holds(record) || self.is_pinned(record);
-        self.precedes_repeats && !self.has_rounds && !is_seen_to()
+        self.precedes_repeats && !self.pins.fetches_repeats && !self.has_rounds && !is_seen_to()
     }
 
-    /// From now on a read of a repeat has it fetched. Returns whether that is a change.
-    pub fn stop_awaiting_repeats(&mut self) -> bool {
-        std::mem::take(&mut self.precedes_repeats)
+    /// While the next leg `is_held_up`, a read of a repeat has it fetched. Returns whether that begins now.
+    pub fn fetch_repeats_while(&mut self, is_held_up: bool) -> bool {
+        !std::mem::replace(&mut self.pins.fetches_repeats, is_held_up) && is_held_up && self.precedes_repeats
     }
 
     pub fn unpin(&mut self, record: impl Into<RecordId>) {

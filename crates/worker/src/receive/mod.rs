@@ -151,11 +151,10 @@ impl Receiver {
         let awaits_stream = cache.plan().awaits_stream() && !self.peers.is_exchanging();
         let is_held_up = is_starting && (!has_master || !cache.plan().awaits_stream());
         self.held_up_since = is_held_up.then(|| self.held_up_since.unwrap_or(now));
-        if self.held_up_since.is_some_and(|since| now >= since + HELD_UP_FOR) {
-            cache.policy.stop_awaiting_repeats();
-            if awaits_stream && state.released_rest().is_some() {
-                cache.policy.end_stream();
-            }
+        let has_waited = self.held_up_since.is_some_and(|since| now >= since + HELD_UP_FOR);
+        cache.policy.fetch_repeats_while(has_waited);
+        if has_waited && awaits_stream && state.released_rest().is_some() {
+            cache.policy.end_stream();
         }
     }
 

@@ -11,7 +11,6 @@ use crate::director::stopwatch::Stopwatch;
 
 /// What a sender has sent of its unfinished chunks is sent again, so it is first given so long to finish.
 const WAIT_FOR: Duration = ms(1000);
-/// Waits for the link slow all senders alike, and so make none of them slow.
 const TIMES_AS_SLOW: u64 = 4;
 
 #[derive(Default)]
@@ -30,8 +29,14 @@ impl SegmentScheduler {
         senders
     }
 
-    /// The senders that should lose their work to an idle one of those that are `ready`. A chunk gets only one more try.
-    pub fn find_laggards(&mut self, now: Time, ready: &[LinkId]) -> Vec<LinkId> {
+    /// The senders that should lose their work to an idle one of those that are `ready`. One that waits for the link, and not
+    /// for its reads, keeps it. A chunk gets only one more try.
+    pub fn find_laggards(
+        &mut self,
+        now: Time,
+        ready: &[LinkId],
+        waits_for_reads: impl Fn(&LinkId) -> bool,
+    ) -> Vec<LinkId> {
         let is_idle = |sender: &LinkId| !self.has_work_for(*sender) && !self.tail.slow.contains(sender);
         self.tail.one_is_idle.run_while(now, self.fresh.is_empty() && ready.iter().any(is_idle));
         if !self.tail.one_is_idle.has_run_for(now, WAIT_FOR) {
@@ -43,8 +48,11 @@ impl SegmentScheduler {
                 && self.is_slower(oldest, TIMES_AS_SLOW)
                 && !self.retried.contains(&oldest.segments.start)
         };
-        let found =
-            Vec::from_iter(self.senders().filter(|sender| self.out[sender].first().is_some_and(lags)));
+        let found = Vec::from_iter(
+            self.senders()
+                .filter(waits_for_reads)
+                .filter(|sender| self.out[sender].first().is_some_and(lags)),
+        );
         mark!("a slow sender loses the end of a stream", !found.is_empty());
         self.retried.extend(found.iter().flat_map(|sender| &self.out[sender]).map(|it| it.segments.start));
         self.tail.slow.extend(&found);
@@ -66,7 +74,7 @@ mod tests {
             let ready = scheduler.without_the_slow(senders.into());
             scheduler.hand_out(&ready, SEGMENTS);
             scheduler
-                .find_laggards(ms(100 * tenths), &ready)
+                .find_laggards(ms(100 * tenths), &ready, |_| !rests.contains(&tenths))
                 .into_iter()
                 .for_each(|it| scheduler.take_back(it));
             for (sender, each) in senders.into_iter().zip(tenths_a_chunk) {
@@ -92,7 +100,7 @@ mod tests {
     #[test]
     fn no_sender_loses_work_because_the_link_rests() {
         for start in 0..100 {
-            assert_eq!(run([1, 2], start..start + 50).1, 0, "{start}");
+            assert_eq!(run([1, 3], start..start + 50).1, 0, "{start}");
         }
     }
 }

@@ -73,9 +73,9 @@ impl Policy {
         }
     }
 
-    /// See [`DiskPlan::stop_awaiting_repeats`].
-    pub fn stop_awaiting_repeats(&mut self) {
-        if self.plan.stop_awaiting_repeats() {
+    /// See [`DiskPlan::fetch_repeats_while`].
+    pub fn fetch_repeats_while(&mut self, is_held_up: bool) {
+        if self.plan.fetch_repeats_while(is_held_up) {
             self.note_shortage();
         }
     }
