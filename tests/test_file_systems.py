@@ -3,7 +3,6 @@
 import contextlib
 import mmap
 import os
-import select
 import shutil
 import subprocess
 from pathlib import Path
@@ -103,7 +102,20 @@ def test_the_read_back_asks_the_device_where_direct_reads_go_through_the_cache(c
 
 @pytest.mark.parametrize(("file", "offset"), [("data", 500_000), ("index", 8192), ("header", 0)])
 def test_a_bad_sector_is_outlived(cleanup, up, tmp_path, file, offset):
-    device = cleanup.enter_context(Device(tmp_path / "disk"))
+    assert_outlives_a_bad_sector(cleanup.enter_context(Device(tmp_path / "disk")), up, tmp_path, file, offset)
+
+
+@pytest.mark.parametrize(("file", "offset"), [("data", 500_000), ("index", 8192)])
+def test_a_bad_sector_in_a_large_block_is_outlived(cleanup, up, tmp_path, file, offset):
+    mkfs = ["mkfs.xfs", "-qK", "-b", "size=65536"]
+    try:
+        device = cleanup.enter_context(Device(tmp_path / "disk", 320 << 20, mkfs))
+    except subprocess.CalledProcessError:
+        pytest.skip("this kernel mounts no XFS whose blocks are larger than its pages")
+    assert_outlives_a_bad_sector(device, up, tmp_path, file, offset)
+
+
+def assert_outlives_a_bad_sector(device, up, tmp_path, file, offset):
     corpus = write_corpus(tmp_path / "small", 2400)
     cluster = up(3, corpus=tmp_path / "small")
     folder = move_to(tmp_path / "disk", cluster, "w0")
@@ -223,12 +235,7 @@ def test_a_launch_begins_again_on_a_full_btrfs(cleanup, site, tmp_path):
     finish(first)
     fill_btrfs(disk)
     fill_btrfs(disk)  # the ended launch may free room late
-    head, _ = machines = site.launch([disk.name, "b"])
-    for machine in machines:
-        machine.tell(1)
-    with bug_shows():
-        assert select.select([head.process.stdout], [], [], 25)[0], head.log.read_text()
-    assert sorted(key for it in machines for key, _ in it.answer()["samples"]) == sorted(corpus)
+    train(site.launch([disk.name, "b"]), 1, corpus)
 
 
 def assert_is_released(cluster, epochs):
@@ -372,6 +379,4 @@ def test_disks_of_one_size_each_count_their_own_room(cleanup, up, tmp_path):
 def test_room_that_was_just_taken_on_btrfs_does_not_count_as_free(cleanup, up, tmp_path):
     disk = new_disk(cleanup, tmp_path, 64, "mkfs.btrfs", "--mixed", "-q")
     folders = [folder_on(disk, name, "subvolume", cleanup) for name in "ab"]
-    is_evicted = is_evicted_to(folders, up, tmp_path, syncs=False)
-    with bug_shows():
-        assert not is_evicted
+    assert not is_evicted_to(folders, up, tmp_path, syncs=False)

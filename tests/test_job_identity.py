@@ -302,6 +302,7 @@ def test_a_name_whose_changes_are_under_other_settings_takes_new_job_once(site, 
     go_on(site, left, "c", 2, *flags, "--transport", "relay")
     go_on(site, corpus, "d", 0, *flags, "--seed", 1, "--new-job")
     go_on(site, corpus, "e", 1, *flags, "--seed", 1)
+    refuse(site, "f", "was last begun under other settings", *flags, "--seed", 2)
 
 
 def test_a_larger_corpus_in_another_place_is_not_the_named_jobs(site, corpus, tmp_path):

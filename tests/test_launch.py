@@ -199,6 +199,14 @@ def test_a_machine_that_had_the_master_of_an_earlier_launch_gives_no_slice_of_th
     assert ask("c").returncode == 0
 
 
+def test_status_on_a_machine_that_had_no_master_names_the_one_that_had(site, corpus):
+    run_an_epoch(site, corpus, "ab")
+    (address,) = json.loads(next((site.folder / "b").glob("*/launch.json")).read_text())["masters"]
+    asked = subprocess.run(["reshuffle", "status", site.folder / "b"], capture_output=True, text=True)
+    assert asked.returncode == 2
+    assert f"its launch had them at {address};" in asked.stderr
+
+
 def test_a_trial_on_a_copy_of_the_corpus_does_not_stop_the_job_that_its_machine_has_left(
     site, corpus, etcd, tmp_path
 ):

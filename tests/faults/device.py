@@ -37,9 +37,9 @@ def mounted(image, folder, *mkfs, options="defaults"):
 
 
 class Device(contextlib.ExitStack):
-    """While it is entered, `folder` is on it."""
+    """While it is entered, `folder` is on it. The file system is ext4, unless `mkfs` makes another."""
 
-    def __init__(self, folder, size=96 << 20):
+    def __init__(self, folder, size=96 << 20, mkfs=("mkfs.ext4", "-qF", "-b", str(BLOCK), "-E", "nodiscard")):
         super().__init__()
         self.image, self.bad = mmap.mmap(-1, size), mmap.mmap(-1, size // BLOCK)
         self.unwritable = mmap.mmap(-1, size // BLOCK)
@@ -57,8 +57,11 @@ class Device(contextlib.ExitStack):
         self.callback(os.waitpid, server, 0)
         self.callback(os.kill, server, signal.SIGKILL)
         self.callback(subprocess.run, ["umount", "--lazy", backing], check=True)
-        mkfs = ["mkfs.ext4", "-qF", "-b", str(BLOCK), "-E", "nodiscard"]
-        self.enter_context(mounted(backing / "image", folder, *mkfs))
+        try:
+            self.enter_context(mounted(backing / "image", folder, *mkfs))
+        except subprocess.CalledProcessError:
+            self.close()
+            raise
 
     def spoil(self, path, offset):
         """The sector under this byte of the file goes bad, and the page cache lets go of the file.
@@ -67,8 +70,10 @@ class Device(contextlib.ExitStack):
         """
         with open(path, "rb") as file:
             os.fsync(file.fileno())
-            (block,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", offset // BLOCK)))
-            assert block > 0
+            unit = os.fstatvfs(file.fileno()).f_bsize
+            (place,) = struct.unpack("i", fcntl.ioctl(file, FIBMAP, struct.pack("i", offset // unit)))
+            assert place > 0
+            block = (place * unit + offset % unit) // BLOCK
             self.bad[block] = 1
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         return block

@@ -1,6 +1,7 @@
 //! The `RUN` argument: the folder of `reshuffle up` or `run`, a master's own folder, or masters' addresses.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     io::ErrorKind,
     net::SocketAddr,
@@ -147,8 +148,26 @@ impl RunArgument {
             answer = self.try_to_ask(&ToMaster::AskStatus)?;
         }
         answer.or_else(|unanswered| {
-            recorded.ok_or(anyhow!("{unanswered}, or give the folder of a job that has ended"))
+            recorded.ok_or_else(|| match self.masters_elsewhere() {
+                Some(masters) => anyhow!(
+                    "no master of {} answers, since its launch had them at {masters}; give that address while it \
+                     runs, or else the --dir on that machine",
+                    self.run
+                ),
+                None => anyhow!("{unanswered}, or give the folder of a job that has ended"),
+            })
         })
+    }
+
+    /// The masters of the last launches in this folder, if it has never had one itself.
+    fn masters_elsewhere(&self) -> Option<String> {
+        let root = Path::new(&self.run);
+        let runs = std::fs::read_dir(root).ok()?.flatten().map(|it| it.path()).chain([root.to_owned()]);
+        let master_dirs = Vec::from_iter(runs.map(|run| run.join(Role::Master.name())));
+        let masters = master_dirs.iter().map(|dir| MachineFolder::last_masters_around(dir).join(","));
+        let masters = BTreeSet::from_iter(masters.filter(|it| !it.is_empty()));
+        let is_elsewhere = !masters.is_empty() && !master_dirs.iter().any(|dir| dir.exists());
+        is_elsewhere.then(|| Vec::from_iter(masters).join(" or "))
     }
 
     /// As [`Self::status`]. But if no master answers, a folder may also lead to a launch that is indexing its corpus.

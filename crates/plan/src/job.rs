@@ -1,6 +1,6 @@
 //! The constants of a job.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, ops::Range, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -137,8 +137,22 @@ impl JobSpec {
     pub fn least_disk(&self, workers: u32) -> u64 {
         let Some(grid) = &self.grid else { return self.sizes.least_disk(workers) };
         let of_a_reader = self.epoch_bytes() / u64::from(grid.readers) / u64::from(grid.rounds);
-        let round_bytes = (of_a_reader * u64::from(grid.readers.div_ceil(workers))).max(self.sizes.largest());
+        let read_bytes = of_a_reader * u64::from(grid.readers.div_ceil(workers));
+        let reread_bytes = self.like_the_heaviest_mix().reread_bytes(workers);
+        let round_bytes = read_bytes.saturating_sub(reread_bytes).max(self.sizes.largest());
         round_bytes.saturating_add(self.sizes.validation_bytes() / u64::from(workers))
+    }
+
+    /// How much of an average round a worker with the most readers has read already in that round, and so stores once.
+    fn reread_bytes(&self, workers: u32) -> u64 {
+        let Some(grid) = &self.grid else { return 0 };
+        let share = f64::from(grid.readers.div_ceil(workers)) / f64::from(grid.readers);
+        let of_source = |(source, ids): (Source, Range<u64>)| {
+            let passes = source.weight.as_f64() / f64::from(grid.rounds);
+            let never = (1.0 - share).powf(passes.floor()) * (1.0 - share * passes.fract());
+            ((passes * share - (1.0 - never)) * self.sizes.estimate_range(ids) as f64) as u64
+        };
+        grid.sources_of(&self.sizes).into_iter().map(of_source).sum()
     }
 
     /// A disk on which any one of so many workers holds its slice or round in all but freak epochs, and its part of the

@@ -382,12 +382,16 @@ fn an_ample_disk_holds_the_distinct_samples_of_a_repeated_source_and_little_more
                 (fullest..fullest * 5 / 4).contains(&ample),
                 "{ample} for {fullest} bytes, with {repeat} repeats, {workers} workers and {rounds} rounds"
             );
+            let least = spec.least_disk(workers);
+            assert!(
+                (fullest * 4 / 5..=fullest).contains(&least),
+                "{least} for {fullest} bytes, with {repeat} repeats"
+            );
         }
     }
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn the_least_disk_counts_a_repeated_sample_once() {
     let spec = job(12, 1, 0.5, &[(100, "1"), (300, "10")]);
     assert!(spec.least_disk(4) <= spec.sizes.bytes());

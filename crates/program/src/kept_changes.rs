@@ -75,9 +75,13 @@ impl ChangedJobs {
             (job.spec(manifest), self.own.iter().filter(|it| job.gives(Job::of(it), manifest)));
         let meant = meant.max_by_key(|it| self.name.is_none() && it.scheme == new.scheme);
         if let (None, Some(name), Some(other)) = (meant, &self.name, self.own.last()) {
+            let (has, to_begin) = match other.has_changed_corpus() {
+                true => ("has added or dropped samples", "without its changes"),
+                false => ("was last begun", "anew"),
+            };
             bail!(
-                "the job {name} has added or dropped samples under other settings ({}); give those, or another \
-                 --job, or under `run` --new-job, to begin without its changes",
+                "the job {name} {has} under other settings ({}); give those, or another --job, or under `run` \
+                 --new-job, to begin {to_begin}",
                 reshuffle_master::difference(&JobKey::of(other), &new).unwrap_or_default()
             );
         }

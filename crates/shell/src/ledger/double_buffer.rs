@@ -55,12 +55,16 @@ fn read_until_stable(mut read: impl FnMut() -> io::Result<Vec<u8>>) -> io::Resul
     Err(io::Error::other("it changes faster than it can be read"))
 }
 
-/// Writes and syncs the text with its padding, or with as much padding as the file already has room for.
 fn write_padded(path: &Path, text: &[u8]) -> io::Result<()> {
+    overwrite_padded(path, text, padded_len(text))?.sync_data()
+}
+
+/// Writes the text with blanks up to this length, or with as many as the file already has room for. Does not sync.
+pub fn overwrite_padded(path: &Path, text: &[u8], len: usize) -> io::Result<fs::File> {
     let mut padded = text.to_vec();
-    padded.resize(padded_len(text), b' ');
+    padded.resize(len.max(text.len()), b' ');
     let within_its_room = || &padded[..len_of(path).clamp(text.len(), padded.len())];
-    overwrite(path, &padded).or_else(|_| overwrite(path, within_its_room()))?.sync_data()
+    overwrite(path, &padded).or_else(|_| overwrite(path, within_its_room()))
 }
 
 fn padded_len(text: &[u8]) -> usize {

@@ -9,13 +9,13 @@ use std::{
     sync::Arc,
 };
 
-use reshuffle_folder::{ClaimError, Folder, avoiding_bad_sectors, is_bad_sector, overwrite};
+use reshuffle_folder::{ClaimError, Folder, avoiding_bad_sectors, is_bad_sector};
 use reshuffle_master::Saved;
 use reshuffle_wire::frame::Incarnation;
 
 use super::{
     Storage,
-    double_buffer::{self, DoubleBuffer},
+    double_buffer::{self, DoubleBuffer, overwrite_padded},
     format::{self, Decoded, RecordError},
 };
 
@@ -23,6 +23,8 @@ const RECORD: &str = "job.json";
 const NEXT_RECORD: &str = "job.json.next";
 const DAMAGED_RECORD: &str = "job.json.damaged";
 const ADDRESS: &str = "master.address";
+/// btrfs keeps a file of less than a block among its metadata, and needs a free block for each write to that.
+const ADDRESS_BYTES: usize = 4096;
 /// 0.2.0 may have left this. It means nothing now.
 const CORPUS_IN_DOUBT: &str = "corpus.in-doubt";
 const OWN_FILES: [&str; 5] = [RECORD, NEXT_RECORD, DAMAGED_RECORD, ADDRESS, CORPUS_IN_DOUBT];
@@ -91,10 +93,11 @@ impl FileLedger {
         let named = address.ip().is_unspecified().then(|| format!("{}:{}", host_name(), address.port()));
         let (address, folder) = (named.unwrap_or_else(|| address.to_string()), fs::metadata(&self.dir)?);
         let posted =
-            format!("{address}\n{incarnation:08x}\n{} {} {}", folder.ino(), folder.dev(), host_name());
+            format!("{address}\n{incarnation:08x}\n{} {} {}\n", folder.ino(), folder.dev(), host_name());
         let path = self.dir.join(ADDRESS);
+        let write = || overwrite_padded(&path, posted.as_bytes(), ADDRESS_BYTES);
         // Synced only so that its block outlasts a power cut.
-        avoiding_bad_sectors(&path, || overwrite(&path, posted.as_bytes())).map(|file| _ = file.sync_data())
+        avoiding_bad_sectors(&path, write).map(|file| _ = file.sync_data())
     }
 
     /// Absent in a copy of the folder, where that master does not run.

@@ -255,7 +255,8 @@ impl Disk for FolderDisk {
     }
 
     fn write_at(&self, file: File, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.files[file as usize].change(|handle| self.bad_sectors.write(handle, offset, bytes))
+        self.files[file as usize]
+            .change(|handle| self.bad_sectors.write(handle, self.page_bytes, offset, bytes))
     }
 
     fn write_stretches(&self, stretches: &[Stretch]) -> io::Result<()> {

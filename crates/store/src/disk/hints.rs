@@ -2,14 +2,23 @@
 
 use std::{mem, os::fd::AsRawFd};
 
+use super::btrfs;
+
 pub(super) use self::system::{
     allocate, allocate_ahead, drop_cached, forbid_copy_on_write, forbids_copy_on_write, punch_hole,
     read_ahead, read_no_further, start_writeback, sync_file_system,
 };
 
 /// The room on the file system of an open file or folder, if that keeps count.
-#[allow(clippy::useless_conversion, reason = "the counts are narrower on some systems")]
 pub fn free_bytes(open: &impl AsRawFd) -> Option<u64> {
+    match system::btrfs_id(open) {
+        Some(id) => btrfs::less_uncounted(id, || counted_free_bytes(open)),
+        None => counted_free_bytes(open),
+    }
+}
+
+#[allow(clippy::useless_conversion, reason = "the counts are narrower on some systems")]
+fn counted_free_bytes(open: &impl AsRawFd) -> Option<u64> {
     // Through the C library, where the tests' disk can answer in its place.
     // SAFETY: zeroes are valid counts, and the call only fills them in.
     let counts = unsafe {
@@ -79,6 +88,17 @@ mod system {
         flags & FS_NOCOW_FL != 0
     }
 
+    /// The UUID of the file system, if that is btrfs.
+    pub fn btrfs_id(open: &impl AsRawFd) -> Option<[u8; 16]> {
+        /// `btrfs_ioctl_fs_info_args`, which has the UUID after two counts.
+        type Info = [u128; 64];
+        const BTRFS_IOC_FS_INFO: libc::Ioctl = libc::_IOR::<Info>(0x94, 31);
+        let mut info: Info = [0; _];
+        // SAFETY: the descriptor is open, and the request's number has the length of `info`.
+        let is_btrfs = unsafe { libc::ioctl(open.as_raw_fd(), BTRFS_IOC_FS_INFO, &mut info) } == 0;
+        is_btrfs.then(|| info[1].to_ne_bytes())
+    }
+
     /// Leaves any error of the file's own for its next sync to report.
     pub fn sync_file_system(file: &File) {
         // SAFETY: the descriptor is open, and the call touches no memory of ours.
@@ -136,6 +156,10 @@ mod system {
 
     pub fn forbids_copy_on_write(_: &File) -> bool {
         false
+    }
+
+    pub fn btrfs_id(_: &impl std::os::fd::AsRawFd) -> Option<[u8; 16]> {
+        None
     }
 
     pub fn sync_file_system(_: &File) {}
