@@ -149,10 +149,10 @@ def test_a_listed_shard_that_the_job_began_without_stops_no_addition(up, folder)
     write(folder, shards(0, 2) | splits(train=range(3)))
     job = up(1, "--readers", 2, "--source", f"web={folder}", "--allow-missing-shards")
     job.epoch(0)
-    write(folder, shards(3) | splits(train=range(4)))
-    added = command("corpus", job.run, "add", f"web={folder}")
-    with bug_shows():
-        assert added.returncode == 0, added.stderr
+    write(folder, shards(3) | splits(train=range(5)))
+    assert "shard-0004.tar is missing" in refusal("corpus", job.run, "add", f"web={folder}")
+    write(folder, shards(4))
+    assert len(samples(job, change(job, "add", f"web={folder}"))) == 32
 
 
 def test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks(up, folder, tmp_path):

@@ -305,6 +305,18 @@ def test_a_name_whose_changes_are_under_other_settings_takes_new_job_once(site, 
     refuse(site, "f", "was last begun under other settings", *flags, "--seed", 2)
 
 
+def test_new_machines_resume_a_job_without_the_glob_of_an_excluded_file_that_is_gone(site, corpus, tmp_path):
+    def job_of(host):
+        return json.loads(next((site.folder / host).glob("*/launch.json")).read_text())["job"]
+
+    (bad := tmp_path / "corpus/class3/bad.bin").write_bytes(b"bad")
+    go_on(site, corpus, "a", 0, *NAMED, "--exclude", "class3/bad.bin")
+    bad.unlink()
+    shutil.rmtree(tmp_path / "cache")
+    go_on(site, corpus, "b", 1, *NAMED)
+    assert job_of("a") == job_of("b")
+
+
 def test_a_larger_corpus_in_another_place_is_not_the_named_jobs(site, corpus, tmp_path):
     go_on(site, corpus, "a", 0, "--job", "mine")
     shutil.copytree(tmp_path / "corpus", tmp_path / "full")

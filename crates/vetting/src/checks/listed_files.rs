@@ -16,7 +16,7 @@ use super::{
     counts::Counts,
     dataset_card,
     file_list::{Document, FileList, Role},
-    if_readable,
+    if_readable, numbering,
     other_configs::{Config, Configs},
     outer_lists::OuterList,
 };
@@ -304,15 +304,17 @@ pub fn find_missing(corpus: &Vetting, lists: &[Applied]) -> Option<Doubt> {
             && !corpus.exclude.excuses(path)
     };
     lists.iter().find_map(|list| {
-        let path = list
+        let missing = list
             .required
             .iter()
             .map(|(name, role)| ([list.folder, name.as_bytes()].concat(), role))
             .filter(|(path, role)| **role == Role::Training || corpus.validation.matches(path))
             .map(|(path, _)| path)
             .filter(is_missing)
-            .min()?;
+            .collect();
+        let accepted_gaps = numbering::accepted_gaps(corpus, &missing);
+        let path = missing.iter().find(|path| !accepted_gaps.contains(&path[..]))?;
         let problem = format!("is missing, though {} lists it", list.record);
-        Some(Doubt::new(DoubtKind::MissingShard, corpus.source.name(&path), problem))
+        Some(Doubt::new(DoubtKind::MissingShard, corpus.source.name(path), problem))
     })
 }

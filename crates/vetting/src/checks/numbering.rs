@@ -227,6 +227,29 @@ fn gap_among(corpus: &Vetting, shards: &[Shard], excluded: &[File]) -> Option<Do
     })
 }
 
+/// Those of the `missing` shards whose numbers lie in a gap between two of the job's own. It has taken those without them.
+pub fn accepted_gaps<'a>(corpus: &'a Vetting, missing: &'a BTreeSet<Vec<u8>>) -> BTreeSet<&'a [u8]> {
+    let mut gaps = BTreeSet::new();
+    if missing.is_empty() || corpus.accepted.is_empty() {
+        return gaps;
+    }
+    let paths = corpus.files.iter().map(|file| &file.path).chain(missing).map(Vec::as_slice);
+    for set in sets(numbered(paths).into_iter()) {
+        let (absent, present): (Vec<Shard>, Vec<_>) = set.iter().partition(|it| missing.contains(it.path));
+        let numbers = BTreeSet::from_iter(present.iter().map(|it| it.number));
+        if present.first().is_none_or(|&first| possible_ranges(first, &numbers).is_empty()) {
+            continue;
+        }
+        let is_the_jobs = |shard: Option<&Shard>| shard.is_some_and(|it| corpus.accepted.contains(it.path));
+        let lies_between_two = |shard: &&Shard| {
+            let (below, above) = present.split_at(present.partition_point(|it| it.number < shard.number));
+            is_the_jobs(below.last()) && is_the_jobs(above.first())
+        };
+        gaps.extend(absent.iter().filter(lies_between_two).map(|it| it.path));
+    }
+    gaps
+}
+
 /// One set may be spread over folders. If a number repeats, each folder has a set of its own.
 fn sets<'a>(shards: impl Iterator<Item = Shard<'a>>) -> impl Iterator<Item = Vec<Shard<'a>>> {
     let pattern = |shard: &Shard<'a>| match shard.total {
