@@ -10,6 +10,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [On real machines: throughput, and faults under load](on-real-machines.md): throughput and faults on 41 machines
 - [At the reference job's rate](at-the-full-rate.md): 30 workers at 330 MB/s each, and the pauses and the dealing that left the link idle
 - [The main job, with slow machines](the-main-job-with-slow-machines.md): the period on one machine and on many, after the four changes that those runs asked for
+- [A pause and a lost rack](a-pause-and-a-lost-rack.md): 128 machines, before and after verdicts were made to lapse
 - [Running on](running-on.md): the next stream begins while slow workers still take in the last
 - [Where the time goes](where-the-time-goes.md): 240 machines against their hardware's limit, and the tails that this showed
 - [Two billion samples on 1,000 workers](two-billion-samples.md): a whole job, checked by checksums
@@ -58,6 +59,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [TCP on many threads](tcp-on-many-threads.md): lent sockets, records in place, and blocks of one frame
 - [Vouchers](vouchers.md): checking a peer's labels without the manifest
 - [Slow owners](slow-owners.md): when senders take over under `peers`
+- [Every verdict on a peer lapses](verdicts-on-peers.md): the list, and probes for large packets
 - [A slow relay must not hold up the link](a-slow-relay.md): dividing the cap among relays
 - [Credits from relays](credits-from-relays.md): what waits at a relay, and who gets the cap
 - [A link between sites](a-link-between-sites.md): long round trips
@@ -65,6 +67,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A slow multicast epoch under heavy loss](a-slow-epoch-under-heavy-loss.md)
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Waits that run side by side](waits-that-run-side-by-side.md)
+- [Verdicts on senders, relays and masters](verdicts-on-senders-relays-and-masters.md)
 - [Refill from peers](refill-from-peers.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
 - [What a sample id means](what-an-id-means.md): links and disks that outlive a job or one of its additions

@@ -446,6 +446,9 @@ pub struct SenderReport {
     pub waits_for_a_plan: bool,
     #[serde(default)]
     pub store: crate::status::StoreTraffic,
+    /// For how many of its milliseconds some read of the store was under way.
+    #[serde(default)]
+    pub store_busy_ms: u64,
     /// What it may use.
     #[serde(default)]
     pub memory_bytes: Option<u64>,
@@ -511,7 +514,7 @@ pub enum Order {
     /// One line with the cause and the remedy. A node that is refused exits.
     Refused(String),
     /// The first order to every node. Only a ballot may come before it. Senders get it again when the settings change,
-    /// and relays when their [numbering](crate::numbering) does.
+    /// and relays when their [numbering](crate::numbering) does. Only a sender's lists the drops.
     Welcome { job: Option<JobName>, run: RunId, spec: Box<JobSpec>, link: LinkSettings },
     /// To workers and senders: the relays to connect to. Where none runs it lists the senders, to workers.
     Relays(Vec<RelayAddress>),
@@ -574,6 +577,9 @@ pub enum Order {
 
     /// To a worker: the names and addresses of other workers, where those are new to this link.
     Peers(Vec<(String, String)>),
+    /// To a worker: the workers that the master no longer hears, each with for how long. That holds until `Peers` names
+    /// them again, or the link ends.
+    SilentPeers(Vec<(String, Duration)>),
     /// To a worker: the exchange for this goal has stalled for want of room, so what it keeps for others may go.
     StopOwing { goal: GoalId },
     /// To a worker whose trainer waits for one of these segments: they have crossed the link.

@@ -1,4 +1,4 @@
-"""Open bugs on the links between machines. Each test asserts what should hold."""
+"""Owners that are capped or paused, on real processes. The worker's unit tests have the same rules."""
 
 import random
 import re
@@ -11,7 +11,6 @@ import pytest
 
 from cluster import wait_until, write_corpus
 from launches import train
-from open_bugs import bug_shows
 from test_busy_machines import ask_for
 from test_peers import PEERS, figures
 
@@ -37,8 +36,7 @@ def test_senders_send_no_sample_again_under_a_low_peer_rate(up, folder):
     for epoch in range(4):
         cluster.epoch(epoch)
     sent = [figures(cluster, epoch)["payload_bytes"] for epoch in range(1, 4)]
-    with bug_shows():
-        assert sent == [0, 0, 0]
+    assert sent == [0, 0, 0]
 
 
 def test_a_paused_owner_of_long_samples_is_given_up_after_8_s(up, folder):
@@ -58,8 +56,7 @@ def test_a_paused_owner_of_long_samples_is_given_up_after_8_s(up, folder):
         wait_until(is_whole, "the other worker holds its slice")
     finally:
         cluster.signal("w1", signal.SIGCONT)
-    with bug_shows():
-        assert time.monotonic() - paused_at <= 2 * 8
+    assert time.monotonic() - paused_at <= 2 * 8
 
 
 def test_packets_are_large_again_once_a_paused_owner_is_back(network, tmp_path):
@@ -94,5 +91,4 @@ def test_packets_are_large_again_once_a_paused_owner_is_back(network, tmp_path):
     while time.monotonic() < sound_at:
         train(machines, next(epochs), corpus)
     after = next_exchange(lambda: wait_until(segments, "an exchange has begun"))
-    with bug_shows():
-        assert min(after) >= min(before)
+    assert min(after) >= min(before)
