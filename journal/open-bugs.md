@@ -14,7 +14,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bugs/corpus/faults-that-only-a-neighbour-shows.md). |
 | `test_a_dropped_sample_is_overwritten_in_place_in_an_earlier_releases_copy` | btrfs [turns copy on write off only for an empty file](bugs/security/staged-samples-stayed-on-btrfs.md#copies-of-earlier-releases). |
 | `test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks` | [Nothing says that the job has begun](bugs/upgrades/an-old-job-on-new-disks-looks-new.md). |
-| `test_a_listed_shard_that_the_job_began_without_stops_no_addition` | [The whole place is checked](bugs/changes/old-shards-stopped-an-addition.md#what-is-left). |
 | `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. [Only a key for each worker would tell them apart](what-the-guards-leave-open.md). |
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
 | `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](a-dropped-key-stays-dropped.md). |
@@ -44,7 +43,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs` | btrfs [frees only whole extents](bugs/workers/a-cut-freed-nothing-on-btrfs.md). |
 | `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | To lay those files out anew [takes a free block](bugs/workers/no-save-on-a-full-btrfs.md). |
 | `test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port` | [Another version's answer names no job](bugs/upgrades/replace-waits-for-another-versions-job.md). No fix was tried. |
-| `test_a_launch_begins_again_on_a_full_btrfs` | [It waits for room to post its address](bugs/masters/no-restart-on-a-full-btrfs.md). No fix was tried. |
 | `test_a_job_with_no_spare_goes_on_after_a_drop_on_a_full_disk` | The worker [gives back room that it may not take again](bugs/workers/a-drop-stops-a-job-on-a-full-disk.md). |
 | `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | All awaited repeats are fetched. [To fetch fewer starved the loaders](bugs/transports/many-reads-of-repeats-took-the-link.md). |
 | `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says` | [Reads run ahead of the rounds](small-rounds-of-a-mixture.md), which then fetch the same samples. |

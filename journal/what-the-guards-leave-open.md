@@ -10,3 +10,11 @@
 | Whoever may rename a folder above `--dir` is trusted | Trainers find their worker by that path, at any later time. To refuse such a folder would refuse Kubernetes' `emptyDir`, which has mode 777, and shared scratch disks |
 | Metrics on loopback are open to all users | Health probes and Prometheus call as other users, with no key |
 | Manifests keep dropped samples' keys and hashes | A job's id is the digest of just those, and each new machine checks it. Other jobs share the file, and have not dropped them |
+
+## Two refusals that were weighed
+
+**To believe an unsealed record only under a flag of its own.** The guide promises that a job resumes under new credentials, and the head of that launch may be a new machine. A plain launch would then be refused.
+With the flag given, the made-up record would be believed as it is now, so the hole would only have another name.
+
+**To refuse a folder that anybody may rename, unless a flag allows it.** The guide promises that a mounted volume works, and that folders above `--dir` may be anybody's.
+Every pod with an `emptyDir`, and every private disk with mode 777, would need the flag. Those on a shared disk would give it too, since they cannot set the sticky bit themselves. [No rule without a flag](what-a-launch-cannot-tell.md#a-folder-that-anybody-may-rename) tells the two apart.

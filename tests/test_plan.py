@@ -442,6 +442,14 @@ def test_plan_holds_for_a_fractional_repeat(flags):
     )
 
 
+def test_a_disk_needs_room_for_a_repeated_sample_only_once():
+    """A worker reads 5 MB an epoch, of which about 1.9 MB are different samples."""
+    job = "--workers 4 --readers 12 --source a=synthetic:samples=400,size=5000 --repeat a=10"
+    assert len(ask(f"bench {job} --disk 1990kB --epochs 3")["epochs"]) == 3
+    assert ask(f"plan {job} --disk 1990kB")["link_bytes"] > 0
+    assert run(f"plan {job} --disk 1800kB").returncode == 2
+
+
 def test_plan_holds_for_a_mixture_whose_repeats_stay_under_a_pass():
     counts = {"a": 4000, "b": 1500, "c": 4001}
     sources = " ".join(

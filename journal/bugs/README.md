@@ -151,6 +151,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A weak ETag that turned strong was taken for a change](corpus/a-weak-etag-turned-strong.md)
 - [An outage ended a launch whose store had answered its probes](corpus/a-probe-was-no-answer.md)
 - [A reply that broke off went on with lapsed keys](corpus/a-broken-reply-kept-lapsed-keys.md)
+- [A spent `--exclude` locked new machines out](corpus/a-spent-exclude-locked-new-machines-out.md)
 - [A sender had a limit on requests for each source](corpus/a-limit-for-each-source.md)
 - [A reply that trickled was never asked for again](corpus/a-reply-that-trickled.md)
 - [Single samples paid for repeats of whole shards](corpus/single-samples-paid-for-repeats-of-shards.md)
@@ -368,7 +369,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A failed save counted as a vote](masters/a-failed-save-counted-as-a-vote.md)
 - [A job's first name hid its record in etcd](masters/a-first-name-hid-the-record-in-etcd.md)
 - [One folder outvoted a job's confirmed changes](masters/a-folder-outvoted-confirmed-changes.md)
-- [A master does not restart on a full btrfs](masters/no-restart-on-a-full-btrfs.md)
+- [A master did not restart on a full btrfs](masters/no-restart-on-a-full-btrfs.md)
 - [On a full btrfs a master could not save its record](masters/a-master-could-not-save-on-a-full-btrfs.md)
 - [A large mixture did not fit into etcd](masters/a-large-mixture-did-not-fit-etcd.md)
 - [A later record overruled confirmed changes](masters/a-later-record-overruled-confirmed-changes.md)
@@ -590,6 +591,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Under etcd, `status` mostly hid that the job was blocked](status/status-hid-a-blocked-job-under-etcd.md)
 - [`status` named the wrong epoch under an offset](status/status-named-the-wrong-epoch.md)
 - [`status` understated progress](status/status-understated-progress.md)
+- [Two messages misled](status/two-messages-misled.md)
 - [`status` left out some bytes between peers](status/peer-bytes-were-left-out.md)
 - [The wait for a paused master was hidden](status/a-paused-masters-wait-was-hidden.md)
 

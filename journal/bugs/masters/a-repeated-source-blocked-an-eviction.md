@@ -19,7 +19,9 @@ A cap at the source's size would have been simpler, but asks for 1.7 MB in the s
 
 **Test.** `an_ample_disk_holds_the_distinct_samples_of_a_repeated_source_and_little_more` holds the sum to the true slices of 30 jobs over 20 epochs: never under them, and under a quarter above.
 
-**Left.** `up` and `plan` make the same mistake in `JobSpec::least_disk`, as 0.3.0 did, and refuse the first row's disk. The forecast's disks count each reading too, so the two must change together. That was not tried.
+**`up` and `plan`** made the same mistake in `JobSpec::least_disk`, and refused the first row's disk. It now takes off what a worker reads again within a round, on average.
+The forecast did not have to change. With 2 MB at `--repeat 10` on four disks of 1.99 MB, where 5 MB were demanded, it gives 766 kB an epoch, and 766 to 796 kB were sent.
+The tests are `the_least_disk_counts_a_repeated_sample_once` and `test_a_disk_needs_room_for_a_repeated_sample_only_once`. The test above also holds this sum to the true slices.
 
 ## The first margin was too thin
 

@@ -59,4 +59,9 @@ That sync would wait for all other programs' writes: 0.55 s beside a neighbour's
 That was undone. Beside a neighbour that fills the disk now and then, a job of five workers stood still for over 10 s with most of the disk free: in 4 of 4 runs with a commit for each step of a growth, and in 5 of 5 with one for the whole.
 With no commit it did so in none of 6, of about 100 fills each.
 
-**Test.** `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free` is expected to fail at times.
+**Fix.** No sync is needed, since btrfs tells how much it has yet to count: `bytes_reserved`, in `/sys/fs/btrfs/UUID/allocation/data` or `mixed`, which any user may read.
+After a `fallocate` of 16 MiB, the free room had not moved, and that figure was 16,777,216. `free_bytes` now subtracts it, and reads it before and after the free room, until the two agree.
+
+**Left.** Below an overlay, or with no `/sys`, the figure cannot be had, and the room counts as before.
+
+**Test.** `test_room_that_was_just_taken_on_btrfs_does_not_count_as_free`.

@@ -37,6 +37,9 @@ We guessed wrong twice, for want of the master's log. The first guess was that t
 | a commit frees room | 14, with a sync every 0.3 s |
 | the fill misses a block | 400 fills |
 | the worker cuts a data file that has several extents, or cuts it while a master or sender is paused | 16, and it cut nothing |
+| a header that is flushed during the fill gets a block of its own | 2,089 fills, and all stayed inline |
+| the commit after 30 s, or a late request | 15, with waits of up to 50 s |
+| the worker was killed before it had saved the commit, or its lease | 6 |
 
 The test now fills the disk again after each epoch, so a block that comes free late serves only one of three.
 

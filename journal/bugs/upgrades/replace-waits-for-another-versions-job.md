@@ -7,7 +7,7 @@ The first job's next launch, of this release and with `--replace`, waited for th
 
 **Cause.** `Reply::OtherVersion` names no job, so `Earlier::objection` takes it for the earlier launch. It is judged before `--replace`, so that does not override it.
 
-**Fix.** No fix was tried: the code was frozen for 0.4.0. The bug is open.
+**Fix.** None. If `--replace` passed over such an answer, it would also pass over the job's own launch of 0.3.0, and the two would run side by side. That would trade a wait for a split job.
 
 **Test.** `tests/test_versions.py::test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port` is expected to fail.
 The tester ran the real 0.3.0, and the test imitates another version. Its answers are those of `test_in_a_free_folder_replace_waits_for_a_launch_of_another_version_until_it_ends`,

@@ -26,3 +26,5 @@ Under `peers` with a spare of 0.1, senders sent 4 to 12% again in every epoch. T
 - Repack as soon as rows lie in three pieces, before anything gives way. An epoch then did not end within 100 s. Why was not traced.
 
 **Tests.** `short_rows_under_a_long_path_keep_their_whole_spare`, `test_a_job_with_no_spare_takes_short_rows_under_a_long_path`. The older tests of the allowance now use keys in capitals, so that their records are as long as before.
+
+**Why the exit stays.** To allow for each record's rounding is the table's first row: the allowance is a promise, and those records do pass it. The worker's error names a spare that fits.

@@ -13,3 +13,15 @@ Records whose run cannot be read are written one by one. A header that stays unr
 **Cost.** Whatever else lay in that block is lost, found by its hash, and fetched again. A worker that loses its header loses its copy of the job record, as after a wipe.
 
 **Tests.** `test_a_bad_sector_is_outlived`, on a real ext4 over a device whose sectors go bad.
+
+## In a block of over 4 KiB
+
+**Found by** a tester of the workers, as a lead.
+
+**How it showed.** On XFS with blocks of 64 KiB, one bad sector under the data file or the index stopped the job for good.
+
+**Cause.** The zeros covered 4 KiB, which is only part of such a block, so that write failed too.
+
+**Fix.** They now cover all that is unreadable around the write's end, within the page cache's unit. To zero the whole unit would have cost readable samples where a file system gives a large one, as NFS does.
+
+**Test.** `test_a_bad_sector_in_a_large_block_is_outlived`.
