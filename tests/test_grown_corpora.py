@@ -155,6 +155,19 @@ def test_a_listed_shard_that_the_job_began_without_stops_no_addition(up, folder)
     assert len(samples(job, change(job, "add", f"web={folder}"))) == 32
 
 
+def test_an_unnumbered_shard_that_the_job_began_without_stops_no_addition(up, folder):
+    def listing(*names):
+        return {".nv-meta/split.yaml": {"split_parts": {"train": [f"{it}.tar" for it in names]}}}
+
+    write(folder, {"a.tar": shard("a")} | listing("a", "b"))
+    job = up(1, "--readers", 2, "--source", f"web={folder}", "--allow-missing-shards")
+    job.epoch(0)
+    write(folder, {"c.tar": shard("c")} | listing("a", "b", "c"))
+    added = command("corpus", job.run, "add", f"web={folder}")
+    with bug_shows(saying="b.tar is missing"):
+        assert added.returncode == 0, added.stderr
+
+
 def test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks(up, folder, tmp_path):
     write(folder, {"t.tar": shard("t"), "val/a.tar": shard("a")})
     command("index", folder, "--validation", "val").check_returncode()

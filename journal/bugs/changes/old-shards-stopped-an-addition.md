@@ -19,6 +19,6 @@ A tester of fixes found two additions that passed, though a new job would be ref
 New shards that fill only part of a gap among or below the job's own need `--allow-missing-shards`, since the rest of the gap looks like new shards that have not arrived. `test_a_shard_that_fills_part_of_the_jobs_own_gap_is_added` shows it.
 
 A shard that a list names, and that the job began without, no longer stops an addition if its number lies between two of the job's own. That is the rule of gaps, and `test_a_listed_shard_that_the_job_began_without_stops_no_addition` shows it.
-Any other still needs `--allow-missing-shards`. The job's manifest does not name all the shards that were missing, so such a one looks like a new shard that has not arrived.
+Any other still needs `--allow-missing-shards`. The job's manifest does not name all the shards that were missing, so such a one looks like a new shard that has not arrived. `test_an_unnumbered_shard_that_the_job_began_without_stops_no_addition` is expected to fail.
 
 By the code, these also still apply to the whole place: a list that cannot be read, configurations that share rows, names of held-out data, links to it, stray files, and stale shards of `save_to_disk`. No fix was tried for them. Each error names the flag that settles it.
