@@ -151,6 +151,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A weak ETag that turned strong was taken for a change](corpus/a-weak-etag-turned-strong.md)
 - [An outage ended a launch whose store had answered its probes](corpus/a-probe-was-no-answer.md)
 - [A reply that broke off went on with lapsed keys](corpus/a-broken-reply-kept-lapsed-keys.md)
+- [A spent `--exclude` locked new machines out](corpus/a-spent-exclude-locked-new-machines-out.md)
 - [A sender had a limit on requests for each source](corpus/a-limit-for-each-source.md)
 - [A reply that trickled was never asked for again](corpus/a-reply-that-trickled.md)
 - [Single samples paid for repeats of whole shards](corpus/single-samples-paid-for-repeats-of-shards.md)
@@ -218,6 +219,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A saved dataset trained on its other splits](corpus/a-saved-dataset-trained-on-its-other-splits.md)
 - [The advice to exclude a denied README was refused too](corpus/the-advice-to-exclude-a-denied-readme-was-refused.md)
 - [`--train-on` made data of token files' indexes](corpus/train-on-made-data-of-token-indexes.md)
+- [Repairs read the store without end](corpus/repairs-read-the-store-without-end.md)
 
 ## Additions, drops and manifests
 
@@ -226,6 +228,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
 - [A row that was down by its bytes returned under other columns](changes/a-row-that-was-down-by-its-bytes-returned.md)
 - [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
+- [An addition brought a renamed row back](changes/an-addition-brought-a-renamed-row-back.md)
+- [Each reader had its own idea of where a link had led](changes/each-reader-had-its-own-places.md)
+- [Views and added manifests were not found through a link](changes/two-names-were-not-followed-through-links.md)
 - [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
 - [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
 - [Only a master's memory knew where a link had led](changes/only-a-masters-memory-knew-where-a-link-led.md)
@@ -375,7 +380,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A failed save counted as a vote](masters/a-failed-save-counted-as-a-vote.md)
 - [A job's first name hid its record in etcd](masters/a-first-name-hid-the-record-in-etcd.md)
 - [One folder outvoted a job's confirmed changes](masters/a-folder-outvoted-confirmed-changes.md)
-- [A master does not restart on a full btrfs](masters/no-restart-on-a-full-btrfs.md)
+- [A master did not restart on a full btrfs](masters/no-restart-on-a-full-btrfs.md)
 - [On a full btrfs a master could not save its record](masters/a-master-could-not-save-on-a-full-btrfs.md)
 - [A large mixture did not fit into etcd](masters/a-large-mixture-did-not-fit-etcd.md)
 - [A later record overruled confirmed changes](masters/a-later-record-overruled-confirmed-changes.md)
@@ -565,6 +570,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [Repeats were fetched though the master was back](transports/repeats-were-fetched-though-the-master-was-back.md)
+- [Idle senders kept the cap](transports/idle-senders-kept-the-cap.md)
+- [A slow sender kept its segments](transports/a-slow-sender-kept-its-segments.md)
+- [A full link made a sender look slow](transports/a-full-link-made-a-sender-look-slow.md)
+- [A fetch sent what had come](transports/a-fetch-sent-what-had-come.md)
 - [Patience with reads never lapsed](transports/patience-with-reads-never-lapsed.md)
 - [A sender whose bursts waited was taken for dead](transports/a-waiting-sender-was-taken-for-dead.md)
 - [An early start that lacked only its repeats cost another pass](transports/an-early-start-that-lacked-only-its-repeats.md)
@@ -598,6 +608,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Under etcd, `status` mostly hid that the job was blocked](status/status-hid-a-blocked-job-under-etcd.md)
 - [`status` named the wrong epoch under an offset](status/status-named-the-wrong-epoch.md)
 - [`status` understated progress](status/status-understated-progress.md)
+- [Two messages misled](status/two-messages-misled.md)
 - [`status` left out some bytes between peers](status/peer-bytes-were-left-out.md)
 - [The wait for a paused master was hidden](status/a-paused-masters-wait-was-hidden.md)
 
