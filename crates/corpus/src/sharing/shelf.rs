@@ -165,8 +165,10 @@ impl Shelf {
         }
         // A mirror of one sample would save nothing in this epoch.
         let is_too_few = !calls_for_mirrors(demand) && !self.corpus.is_for_validation(piece.sample);
-        let is_paid_for =
-            || self.single_reads.lock().unwrap().count(sample.path(), sample.file_bytes(), piece);
+        let is_paid_for = || {
+            let Range { start, end } = sample.copied_bytes();
+            self.single_reads.lock().unwrap().count(&sample.copy_key(), end - start, piece)
+        };
         if !is_staged
             && (sample.is_whole_file() || !self.corpus.is_worth_mirrors() || is_too_few && !is_paid_for())
         {

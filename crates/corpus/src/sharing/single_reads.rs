@@ -12,7 +12,7 @@ const MOST_REMEMBERED_PIECES: usize = 1 << 18;
 #[derive(Default)]
 pub struct SingleReads {
     are_repairs: bool,
-    /// By the file's path.
+    /// By the key of the file's mirror, or of its stripe.
     bytes: FxHashMap<Vec<u8>, u64>,
     /// Those of this goal. While the store is down, the same ones are asked for again and again.
     pieces: FxHashSet<(u64, u64)>,
