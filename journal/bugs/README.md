@@ -335,6 +335,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Followers stayed with a master whose name had moved](masters/a-moved-address.md)
 - [A restarted node stayed with another job's master](masters/a-node-stayed-with-another-job.md)
 - [Silent masters were called in turn](masters/silent-masters-were-called-in-turn.md)
+- [Silence counted over a master's short pause](masters/silence-counted-over-a-short-pause.md)
 - [Welcomes carried the drops](masters/welcomes-carried-the-drops.md)
 - [Automatic additions were an operator's](masters/automatic-additions-were-an-operators.md)
 - [A former leader stayed blocked](masters/a-former-leader-stayed-blocked.md)
@@ -565,6 +566,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [A read waited for ever behind a refill with no room](transports/a-read-waited-behind-a-refill-with-no-room.md)
 - [Repeats were fetched though the master was back](transports/repeats-were-fetched-though-the-master-was-back.md)
 - [Idle senders kept the cap](transports/idle-senders-kept-the-cap.md)
 - [A slow sender kept its segments](transports/a-slow-sender-kept-its-segments.md)

@@ -238,6 +238,8 @@ situations! {
         202_061_700_048,
         "only the master crashes",
         "an early start goes on to its repeats though trainers have moved on";
+    a_read_does_not_wait_behind_a_refill_that_lacks_room:
+        202_061_700_141, "a refill passes over a sample that lacks room";
     an_operator_whose_change_of_members_was_overtaken_asks_again:
         8_000_000_000, "a change of members is overtaken";
 }

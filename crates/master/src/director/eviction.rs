@@ -129,7 +129,8 @@ impl Director {
     /// Counts the time since the last call against every worker, if there was a quorum then and is now.
     pub fn count_silence(&mut self, now: Time, elapsed: Duration, has_quorum: bool) {
         // A member that has only just come back may have been missing from the quorum for much of a long gap.
-        let may_have_lapsed = elapsed > HEARTBEAT && self.members().any(|(_, slot)| slot.backlog_until.is_some());
+        let may_have_lapsed =
+            elapsed > HEARTBEAT && self.members().any(|(_, slot)| slot.backlog_until.is_some());
         if mem::replace(&mut self.eviction.had_quorum, has_quorum) && has_quorum && !may_have_lapsed {
             for slot in self.workers.values_mut() {
                 slot.silence += elapsed.min(now.saturating_sub(slot.heard_at.max(slot.silent_since)));

@@ -319,6 +319,7 @@ impl PeerTransport {
         }
         exchange.end_visits(now, &self.pacer, cache, out);
         exchange.line_up_holders(now, &self.directory, cache, &mut self.returned);
+        exchange.clear_the_holders_lines(fetching_bytes, cache);
         exchange.lacks_room = false;
         if cache.pipeline.has_written(exchange.begun_at) {
             exchange.ask(now, fetching_bytes, &mut self.pacer, cache, out);
@@ -529,6 +530,21 @@ impl Exchange {
             mark!("a silent owner is given up without a visit");
             let owner = self.waiting.remove(place).expect("the place is in the line");
             self.give_up(now, owner, cache);
+        }
+    }
+
+    /// A sample that trainers have ceased to want may lack room, and reads must not wait behind it. Its owner brings it anyway.
+    fn clear_the_holders_lines(&mut self, fetching_bytes: u64, cache: &SampleCache) {
+        if self.refill.as_ref().is_none_or(Refill::is_idle) {
+            return;
+        }
+        let reserved_bytes = fetching_bytes.saturating_add(self.reserved_bytes());
+        let owners = self.visits.values_mut().map(|it| &mut it.owner).chain(&mut self.waiting);
+        for holder in owners.filter(|it| it.is_holder) {
+            while let Some(part) = holder.parts.pop_front_if(|it| it.lacks_room(cache, reserved_bytes)) {
+                reshuffle_marks::mark!("a refill passes over a sample that lacks room");
+                self.refill.iter_mut().for_each(|refill| refill.pass_on([part.sample].into_iter()));
+            }
         }
     }
 
