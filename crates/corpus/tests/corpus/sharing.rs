@@ -397,7 +397,7 @@ fn repairs_that_come_in_every_epoch_end_by_paying_for_mirrors() {
         let opened =
             open_among(Some(&senders[0].sharing), &corpus.location, manifest.clone(), folder).unwrap();
         let repair_all = |times| {
-            opened.expect_reads(reshuffle_samples::Demand::Few);
+            opened.expect_reads(Demand::Few);
             for label in labels(&manifest).iter().flat_map(|it| vec![it; times]) {
                 assert_eq!(blake3::hash(&read(&*opened, label).unwrap()), label.hash);
             }
