@@ -68,7 +68,7 @@ impl ShareSizes {
         selection: &Selection,
         meter: &ProgressMeter,
     ) -> Result<u64, CorpusError> {
-        let files = match connect(location, Patience::Reports)? {
+        let files = match connect(location, Patience::Waits)? {
             Storage::Files(source) => all_files(&*source, selection, meter)?,
             Storage::Mixture(sources) => {
                 let each = sources.iter().map(|it| (&it.location, sources.selection_for(it, selection)));

@@ -95,12 +95,12 @@ pub struct LastLaunch {
     pub socket: Option<String>,
     /// The launch's `--manifest` as typed, and empty if it had none. No folder of 0.3.0 says.
     pub pinned: Option<String>,
-    /// What its sender held, if senders shared the corpus.
+    /// What its sender held, if senders shared the corpus. A launch that deals this machine no share leaves the last.
     pub share: Option<Share>,
 }
 
 /// A sender's part of the corpus's files.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Share {
     pub number: usize,
     /// How many there are.

@@ -7,6 +7,7 @@
 //! | `folder`, `last_launch` | where this machine keeps its worker's name and samples |
 //! | `meeting`, `rendezvous` | meeting the others, and agreeing on the names and who runs what |
 //! | `prepare`, `job`, `manifest` | which job this is, and whether the launch may begin on this machine |
+//! | `probe`, `holder` | whether this machine may run an automatic sender, and that one's share |
 //! | `placeholder` | answering `status` until the master runs |
 //! | `earlier`, `etcd`, `replace` | whether an earlier launch could go on beside this one |
 //! | `fence`, `pause` | with etcd, whether the command may run, or a later launch may have begun |
@@ -27,6 +28,7 @@ mod etcd;
 mod fence;
 mod flags;
 mod folder;
+mod holder;
 pub mod inherited;
 mod job;
 pub mod keeper;
@@ -45,6 +47,7 @@ mod pause;
 mod place;
 mod placeholder;
 mod prepare;
+mod probe;
 mod rendezvous;
 mod replace;
 mod room;
@@ -57,16 +60,17 @@ mod witness;
 
 use std::{
     env,
+    net::SocketAddr,
     os::unix::process::CommandExt,
     process::Command,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{Arc, Mutex, OnceLock, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use reshuffle_corpus::Location;
+use reshuffle_corpus::{Edition, Location};
 use reshuffle_plan::{Epoch, Membership, grid::GridSpec};
-use reshuffle_program::{flags::Transport, host, logging};
+use reshuffle_program::{flags::Transport, host, logging, sharing};
 use reshuffle_shell::security::Security;
 use reshuffle_wire::{access::Role, control::LaunchId};
 
@@ -98,6 +102,10 @@ pub struct Launch {
     is_gathering: Arc<AtomicBool>,
     /// Once the head has said it.
     id: OnceLock<LaunchId>,
+    /// Where the head has last said that machines offer manifests.
+    manifests_at: Mutex<Vec<SocketAddr>>,
+    /// The manifest that this machine has settled on.
+    settled_on: Mutex<Option<Edition>>,
 }
 
 impl Launch {
@@ -116,7 +124,8 @@ impl Launch {
         let members = args.members(place.machines)?;
         let folder = MachineFolder::claim(&args, &place)?;
         let security = args.security.load(&[Role::Worker])?;
-        Ok(Self { args, place, members, folder, security, is_gathering, id: OnceLock::new() })
+        let (id, manifests_at, settled_on) = Default::default();
+        Ok(Self { args, place, members, folder, security, is_gathering, id, manifests_at, settled_on })
     }
 
     /// Returns the command's exit code.
@@ -132,7 +141,8 @@ impl Launch {
                 logging::notice("the launch has succeeded, and did not need this spare");
                 return Ok(0);
             };
-            meeting.share = None;
+            // A sender that has a share takes the port over.
+            meeting.share.take_if(|_| start.share.is_some() || !start.roles.reads_the_corpus());
             self.keep_an_old_job_at_home(&start)?;
             claimant = Claimant::new(self, &start)?;
             joined_at = Some(Instant::now());
@@ -161,6 +171,10 @@ impl Launch {
             }
             if start.roles.reads_the_corpus() {
                 self.cache_under_the_jobs_name();
+            }
+            if let Some(server) = &meeting.share {
+                server.offer_only_manifests();
+                sharing::offer_kept(server, &self.folder.manifest());
             }
             if start.roles.has_first_master() && !start.is_late() {
                 self.note_a_new_job(start.job)?;
@@ -274,6 +288,8 @@ impl Launch {
     fn record_of(&self, start: &Start) -> LastLaunch {
         let Start { launch: id, job, worker, members, masters, follows, given_up, .. } = start.clone();
         let has_the_only_master = masters.len() == 1 && start.roles.has_first_master();
+        let has_no_deal = start.is_late() || self.settings().most_senders() <= 1;
+        let last = self.folder.last_launch().filter(|last| last.job == job && has_no_deal);
         LastLaunch {
             rank: self.place.rank,
             origin: Some(self.origin_of(job)),
@@ -288,7 +304,7 @@ impl Launch {
             follows,
             given_up,
             socket: self.folder.socket.file_name().map(|name| name.to_string_lossy().into_owned()),
-            share: start.share,
+            share: start.share.or(last.and_then(|it| it.share)),
             pinned: Some(self.args.typed_manifest()),
             ..LastLaunch::new(id, job, worker, members)
         }

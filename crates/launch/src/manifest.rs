@@ -5,6 +5,7 @@ use std::{
     cell::LazyCell,
     cmp::Reverse,
     io::ErrorKind,
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread,
@@ -14,7 +15,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reshuffle_corpus::{
     Change, CorpusError, IndexOptions, Location, Manifest, Patience, Selection, Sharing, Strays,
-    claim_copies, default_staging_root, is_a_bare_folder,
+    abandon_store_reads, claim_copies, default_staging_root, is_a_bare_folder,
 };
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{JobSpec, SchemeKind, grid::SampleSet};
@@ -27,10 +28,11 @@ use reshuffle_program::{
     other_jobs::OwnDrops,
     pinning::{self, ManifestPlace},
     ports::claim_port,
+    sharing,
     takedowns::Takedowns,
     units::show_bytes,
 };
-use reshuffle_shell::ledger::FileLedger;
+use reshuffle_shell::{ledger::FileLedger, security::Security};
 use reshuffle_wire::access::Role;
 
 use super::{
@@ -307,7 +309,34 @@ impl Launch {
         Ok(first.flatten())
     }
 
-    /// A stored job's manifest, as this machine has kept it or can make it again.
+    /// The manifest with this digest, from the cache or from a machine that the head has named.
+    pub(super) fn fetch_manifest(&self, digest: [u8; 32]) -> Option<Manifest> {
+        let (keepers, security) = self.manifest_keepers()?;
+        sharing::fetch_manifest(&self.args.corpus(), &keepers, digest, &security)
+            .inspect_err(|error| logging::warning(&format!("cannot fetch the job's manifest: {error:#}")))
+            .ok()?
+    }
+
+    /// Likewise for the sources that were added to these jobs. They land in the cache.
+    pub(super) fn fetch_additions(&self, jobs: &[JobSpec]) {
+        if let Some((keepers, security)) = self.manifest_keepers().filter(|_| self.args.manifest.is_none()) {
+            jobs.iter().for_each(|spec| sharing::fetch_additions(&keepers, spec, &security));
+        }
+    }
+
+    fn manifest_keepers(&self) -> Option<(Vec<SocketAddr>, Security)> {
+        let keepers = self.manifests_at.lock().expect("nothing panics under it").clone();
+        let security = || self.args.security.load(&[Role::Sender, Role::Master]).ok();
+        (!keepers.is_empty()).then(security)?.map(|security| (keepers, security))
+    }
+
+    /// Lets the automatic senders take this manifest, and stage their shares while this one does.
+    fn settle_on(&self, corpus: &CorpusSpec, manifest: &Manifest) {
+        corpus.sharing.iter().for_each(|it| it.offer(manifest));
+        *self.settled_on.lock().expect("nothing panics under it") = Some(manifest.edition());
+    }
+
+    /// A stored job's manifest, as this machine has kept it, or can fetch it or make it again.
     fn manifest_of(
         &self,
         corpus: &CorpusSpec,
@@ -323,15 +352,18 @@ impl Launch {
             let may_grow =
                 (request.names(earlier.evidence()) || self.args.manifest.is_some()) && !self.args.new_job;
             let resembles = request.resembles(earlier.evidence());
-            // Otherwise the line gives that job only if plain indexing gives its manifest.
-            if has_changed || resembles && (may_grow || at_first.selection != corpus.selection) {
-                found = match pinning::recover(at_first, recipe.samples, &is_the_jobs) {
-                    Err(error) if error.is_transient() => return Err(error.into()),
-                    outcome => outcome.unwrap_or_default(),
-                };
-            } else if resembles {
-                found = pinning::in_the_cache(at_first).find(is_the_jobs);
-            }
+            let digest = recipe.digest.filter(|_| has_changed || resembles);
+            found = match digest.and_then(|it| self.fetch_manifest(it)).filter(is_the_jobs) {
+                Some(fetched) => Some(fetched),
+                // Otherwise the line gives that job only if plain indexing gives its manifest.
+                None if has_changed || resembles && (may_grow || at_first.selection != corpus.selection) => {
+                    match pinning::recover(at_first, recipe.samples, &is_the_jobs) {
+                        Err(error) if error.is_transient() => return Err(error.into()),
+                        outcome => outcome.unwrap_or_default(),
+                    }
+                }
+                None => resembles.then(|| pinning::in_the_cache(at_first).find(is_the_jobs)).flatten(),
+            };
         }
         // `--new-job` is how a job moves on to this version's rules of indexing.
         Ok(found.filter(|it| !(self.args.new_job && it.is_of_an_earlier_version()) || has_changed))
@@ -481,6 +513,7 @@ impl Launch {
             }
             error => error.into(),
         })?;
+        self.settle_on(corpus, given);
         Ok(indexing::stage_all(&corpus.selecting_as(given), given)?)
     }
 
@@ -556,6 +589,11 @@ impl Launch {
         if Manifest::open(&self.folder.manifest()).is_ok_and(|kept| is_the_jobs(&kept)) {
             return Ok(());
         }
+        self.manifests_at.lock().expect("nothing panics under it").clone_from(&start.manifests_at);
+        let digest = start.recipe.as_ref().and_then(|it| it.digest).filter(|_| self.args.manifest.is_none());
+        if let Some(fetched) = digest.and_then(|it| self.fetch_manifest(it)).filter(is_the_jobs) {
+            return self.keep(&fetched);
+        }
         let (launch, (send, indexed)) = (self.clone(), mpsc::channel());
         let running = Stored {
             jobs: vec![self.record_of(start).as_earlier_job(1)],
@@ -566,7 +604,11 @@ impl Launch {
         };
         Signals::kept_from_threads(|| reshuffle_threads::spawn(index));
         let manifest =
-            indexed.recv_timeout(INDEX_LATE_WITHIN).ok().context("the corpus takes too long to index")??;
+            indexed
+                .recv_timeout(INDEX_LATE_WITHIN)
+                .inspect_err(|_| abandon_store_reads())
+                .ok()
+                .context("no machine has passed the manifest on, and the corpus takes too long to index")??;
         ensure!(is_the_jobs(&manifest), "the corpus no longer gives the job's samples");
         self.keep(&manifest)
     }

@@ -3,14 +3,13 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr, TcpStream},
-    sync::mpsc,
     thread::{self, JoinHandle},
     time::Duration,
 };
 
 use anyhow::{Result, anyhow, bail};
 use reshuffle_corpus::{Location, ShareServer};
-use reshuffle_program::{flags::Transport, host, logging, ports::free_ports, settings::words, sharing};
+use reshuffle_program::{flags::Transport, host, ports::free_ports, settings::words, sharing};
 use reshuffle_shell::{
     Network,
     addresses::{self, address_towards, any_address_like},
@@ -23,6 +22,7 @@ use super::{
     Launch,
     flags::SenderCount,
     keeper::Signals,
+    probe::Probe,
     rendezvous::{
         Attendee, Head, Patience,
         parcel::HeldRecord,
@@ -34,7 +34,6 @@ use super::{
 
 pub const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 const PROBE_WITHIN: Duration = Duration::from_secs(1);
-const STORE_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
 /// The limit of `--senders auto` under `peers`, where the first epoch goes as fast as the senders' ports together. Each sender
 /// sorts and keeps the whole manifest, and has threads for its links to all others. See journal/more-automatic-senders.md.
 const MOST_SENDERS_TO_PEERS: usize = 64;
@@ -45,8 +44,10 @@ pub struct Meeting {
     pub attendee: Attendee,
     /// Present if this machine is the head.
     pub head: Option<JoinHandle<()>>,
-    /// Indexes this machine's share for the others, until its sender takes the port over.
+    /// Indexes this machine's share for the others and passes manifests on, until a sender takes the port over.
     pub share: Option<ShareServer>,
+    /// Present if this machine may run an automatic sender.
+    pub probe: Option<Probe>,
 }
 
 impl Launch {
@@ -85,10 +86,10 @@ impl Launch {
         let (record, parcel) = self.folder.job_record().map(|it| HeldRecord::of(it, worker)).unzip();
         let mut arrival = Arrival { last_heads_command, record, ..self.arrival(head.ip())? };
         let share = self.offer_a_share(&mut arrival)?;
-        arrival.reads_the_store =
-            share.is_some() && arrival.settings.automatic_senders > 0 && self.reads_the_store();
-        if share.is_some() && arrival.settings.automatic_senders > 0 {
-            arrival.room = self.room()?;
+        let probe = (share.is_some() && arrival.settings.automatic_senders > 0)
+            .then(|| Probe::make(self.args.location()));
+        if let Some(probe) = &probe {
+            (arrival.reads_the_store, arrival.room) = (probe.has_passed, self.room()?);
         }
         let thread = listener.map(|(mut network, port)| {
             head.set_port(port);
@@ -99,13 +100,13 @@ impl Launch {
         });
         let attendee =
             Signals::kept_from_threads(|| Attendee::start(head, arrival, parcel, self.security.clone()))?;
-        Ok(Meeting { attendee, head: thread, share })
+        Ok(Meeting { attendee, head: thread, share, probe })
     }
 
     /// The server listens from now on, since other machines may be ready to index before this one is.
     fn offer_a_share(&self, arrival: &mut Arrival) -> Result<Option<ShareServer>> {
         let (corpus, head) = (self.args.corpus(), arrival.head_address);
-        let may_share = arrival.settings.most_senders() > 1 && arrival.may_run.contains(&NodeKind::Sender);
+        let may_share = self.place.machines.max > 1 && arrival.may_run.contains(&NodeKind::Sender);
         if !may_share || matches!(corpus.location, Location::Synthetic(_)) {
             return Ok(None);
         }
@@ -114,23 +115,9 @@ impl Launch {
         // Without one, each sender reads all of the corpus.
         let serve = |port| Some((port, sharing::serve(SocketAddr::new(ip, port), &corpus, &security).ok()?));
         let (port, server) = Signals::kept_from_threads(|| free_ports().next().and_then(serve)).unzip();
+        server.iter().for_each(|it| sharing::offer_kept(it, &self.folder.last_manifest()));
         arrival.share_port = port;
         Ok(server)
-    }
-
-    /// Whether this machine can read the corpus's store just now. If not, it stays a worker.
-    fn reads_the_store(&self) -> bool {
-        let (location, (send, answer)) = (self.args.location(), mpsc::channel());
-        Signals::kept_from_threads(|| {
-            reshuffle_threads::spawn(move || _ = send.send(location.can_be_read_from_stores()))
-        });
-        let reads = answer.recv_timeout(STORE_ANSWERS_WITHIN).unwrap_or(false);
-        if !reads {
-            logging::notice(
-                "this machine did not read the corpus's store within 5 s, so it runs no automatic sender",
-            );
-        }
-        reads
     }
 
     /// If the head's name has several addresses, takes this machine's own, or else the first at which the head answers.
@@ -230,6 +217,7 @@ impl Launch {
             rivals: self.folder.rivals(),
             released: self.folder.released(),
             share_port: None,
+            share: None,
             reads_the_store: false,
             room: Room::default(),
             waited_for: self.folder.waited_for(),

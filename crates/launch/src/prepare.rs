@@ -27,12 +27,14 @@ use super::{
     etcd::{Stranger, decisions_in},
     fence::Claimant,
     folder::Clearing,
+    holder::Holder,
     job::{check_settings, identify, votes_for_confirmed_changes},
     keeper::Signals,
     manifest::{Indexed, Stored, index_anew},
     masters::{Asker, show_drops},
     meeting::{LOOK_UP_EVERY, Meeting},
     placeholder::Placeholder,
+    probe::Probe,
     rendezvous::{
         Attendee,
         parcel::ParcelId,
@@ -74,8 +76,9 @@ struct Findings {
     indexes_since: Option<Instant>,
     /// Answers at that port once the indexing takes long. It is tried only once, and the launch can do without it.
     placeholder: Option<Result<Placeholder>>,
-    /// This machine has been asked to prepare for an automatic sender, and has not withdrawn that itself.
+    /// This machine has been asked to prepare for an automatic sender, and has not given that up.
     is_an_automatic_sender: bool,
+    holder: Holder,
     surveying: Option<JoinHandle<Option<Survey>>>,
     survey: Option<Survey>,
     /// The user has heard that it has no room for an automatic sender.
@@ -100,16 +103,16 @@ pub fn warn_of_withdrawal(cause: &str) {
 impl Launch {
     /// Leaves the share of an automatic sender that the launch does without to the others, and reads no more of it. The copies
     /// made so far are deleted, since a machine with no manifest could not erase dropped samples in them.
-    fn stop_indexing(&self, found: &mut Findings, meeting: &mut Meeting) {
+    fn give_up_the_share(&self, found: &mut Findings, meeting: &mut Meeting) {
         let Some(server) = meeting.share.take() else { return };
         server.withdraw();
         abandon_store_reads();
-        found.indexed = None;
-        let (folders, indexing) = (self.staging_folders(), found.indexing.take());
+        found.is_an_automatic_sender = false;
+        let (folders, taking) = (self.staging_folders(), std::mem::take(&mut found.holder).taking);
         let delete = move || {
             let mut are_left = delete_unused_copies(&folders);
-            if let Some(indexing) = indexing {
-                _ = indexing.join();
+            if let Some(taking) = taking {
+                _ = taking.join();
                 are_left = delete_unused_copies(&folders);
             }
             if are_left {
@@ -135,10 +138,15 @@ impl Launch {
             Vec::from_iter(start.roles.0.extract_if(.., |(kind, _)| is_late && *kind != NodeKind::Relay));
         self.check(&start, &found, meeting.head.is_some())?;
         if found.is_an_automatic_sender && !start.roles.has(NodeKind::Sender) {
-            warn_of_withdrawal(
-                "it has not indexed the same corpus as the master's machine in time, or the staged shares have proved too large",
-            );
-            self.stop_indexing(&mut found, meeting);
+            warn_of_withdrawal("its share has gone to another machine");
+            if !start.roles.reads_the_corpus() {
+                self.give_up_the_share(&mut found, meeting);
+            }
+        } else if !is_late
+            && !start.roles.has(NodeKind::Sender)
+            && meeting.probe.as_ref().is_some_and(|it| !it.has_passed)
+        {
+            logging::notice("this machine could not read the corpus's store, so it runs no automatic sender");
         }
         self.folder.check_is_ours_alone()?;
         let clearing = self.folder.clearing_for(&self.args.request(), &start)?;
@@ -182,7 +190,12 @@ impl Launch {
             })?;
         }
         self.take_on(&offered, &mut start);
-        let unkept = found.unkept.filter(|_| start.roles.reads_the_corpus());
+        let unkept = match self.settings().judges(&start.roles) {
+            true => found.unkept,
+            false => {
+                found.holder.manifest.filter(|_| found.holder.is_unkept && start.roles.reads_the_corpus())
+            }
+        };
         Ok(Some((start, clearing, unkept)))
     }
 
@@ -219,8 +232,11 @@ impl Launch {
         let (mut wait, mut looked_up_at) = (Wait::new(self.args.launch_timeout), Instant::now());
         let last = self.launch_to_rule_out();
         let (mut to_prepare, mut stuck_at, mut stuck_host) = (None, None, None);
-        let (mut is_a_spare, mut machines, mut to_show) = (false, 0, None);
+        let (mut is_a_spare, mut is_dealt, mut machines, mut to_show) = (false, false, 0, None);
         loop {
+            if !is_dealt && !is_a_spare && meeting.probe.as_mut().is_some_and(Probe::has_just_passed) {
+                meeting.attendee.report_having_read_the_store();
+            }
             let news = meeting.attendee.next();
             to_show.take_if(|_| news.as_ref().is_some_and(|it| *it != FromHead::Alive));
             match news {
@@ -251,7 +267,12 @@ impl Launch {
                 }
                 Some(FromHead::Prepare(preparation)) => {
                     found.earlier.set_may_go_on(preparation.last_may_go_on);
-                    machines = preparation.machines;
+                    (machines, is_dealt) = (preparation.machines, preparation.is_dealt);
+                    meeting.probe.iter_mut().filter(|_| preparation.probes).for_each(Probe::hurry);
+                    self.manifests_at
+                        .lock()
+                        .expect("nothing panics under it")
+                        .clone_from(&preparation.manifests_at);
                     stuck_host.clone_from(&preparation.waits_for_the_store);
                     to_prepare = Some(preparation);
                 }
@@ -267,6 +288,12 @@ impl Launch {
                         let readiness = self.prepare_or_withdraw(preparation, found, meeting)?;
                         if preparation.takes_progress && self.settings().automatic_senders > 0 {
                             meeting.attendee.report_pace(store_pace());
+                        }
+                        let edition = *self.settled_on.lock().expect("nothing panics under it");
+                        if let Some(edition) = edition.filter(|_| {
+                            preparation.roles.has_first_sender() && self.settings().automatic_senders > 0
+                        }) {
+                            meeting.attendee.report_edition(edition);
                         }
                         match readiness {
                             Readiness::Indexing => {
@@ -371,8 +398,11 @@ impl Launch {
     ) -> Result<Readiness> {
         let is_automatic = self.settings().has_an_automatic_sender(&preparation.roles);
         found.is_an_automatic_sender |= is_automatic;
-        if found.is_an_automatic_sender && !preparation.roles.reads_the_corpus() {
-            self.stop_indexing(found, meeting);
+        if preparation.is_dismissed && std::mem::take(&mut found.is_an_automatic_sender) {
+            warn_of_withdrawal("it was too slow or stood still, or the staged shares have proved too large");
+            if !preparation.roles.reads_the_corpus() {
+                self.give_up_the_share(found, meeting);
+            }
         }
         if preparation.lacks_room && !std::mem::replace(&mut found.lacks_room, true) {
             warn_of_withdrawal(
@@ -383,7 +413,7 @@ impl Launch {
             Err(error) if is_automatic => {
                 warn_of_withdrawal(&format!("{error:#}"));
                 if !preparation.roles.has(NodeKind::Master) {
-                    self.stop_indexing(found, meeting);
+                    self.give_up_the_share(found, meeting);
                 }
                 (meeting.share, found.indexed, found.is_an_automatic_sender) = (None, None, false);
                 Ok(Readiness::Reached(Stage::Withdrawn))
@@ -411,11 +441,15 @@ impl Launch {
             meeting.share.is_some() || !self.settings().has_an_automatic_sender(roles),
             "it has withdrawn before"
         );
+        if !self.settings().judges(roles) {
+            let stage = self.take_up_the_share(preparation, &mut found.holder, meeting)?;
+            return Ok(stage.map_or(Readiness::Indexing, Readiness::Reached));
+        }
         if roles.has(NodeKind::Master) && found.master_port.is_none() {
             found.master_port = Some(claim_port(self.place.master_port)?);
         }
         if preparation.surveys {
-            return Ok(self.await_the_survey(found));
+            return Ok(self.await_the_survey(earlier_jobs, found));
         }
         let own = last.map(|last| last.as_earlier_job(1));
         // Returns what to wait for. A sender's machine may never reach etcd.
@@ -464,12 +498,6 @@ impl Launch {
             if let Some(awaited) = add_job_in_etcd(&mut known, is_unknown)? {
                 return Ok(Readiness::Awaits(awaited));
             }
-            let is_only_in_etcd = is_unknown && known.jobs.len() > stored.jobs.len();
-            let must_index_alone = is_only_in_etcd && self.args.manifest.is_none() && !self.args.new_job;
-            ensure!(
-                !(must_index_alone && self.settings().has_an_automatic_sender(&roles)),
-                "the job resumes with no --manifest, so this machine would have to index all of the corpus"
-            );
             check_settings(&request, &known.jobs, self.folder.job_record().map(|it| &it.payload.spec))?;
             let sharing = self.sharing(preparation, meeting)?;
             let (round, has_a_stand_in) = (Some(*round), preparation.has_a_stand_in);
@@ -481,6 +509,7 @@ impl Launch {
                 if takes_new_files {
                     index_anew(&launch.args.corpus())?;
                 }
+                launch.fetch_additions(&known.changed);
                 let must_yield = has_a_stand_in && launch.lacks_a_manifest(&known);
                 (!must_yield).then(|| launch.index(&roles, &known, sharing, round)).transpose()
             };
@@ -544,6 +573,8 @@ impl Launch {
             found.advised_on.clone_from(disks);
         }
         if !found.has_tried_to_keep {
+            meeting.share.iter().for_each(|it| it.offer(manifest));
+            *self.settled_on.lock().expect("nothing panics under it") = Some(manifest.edition());
             found.has_tried_to_keep = true;
             // The launch may yet be refused, and the last job then needs its own manifest.
             match last.is_none_or(|last| last.job == job).then(|| self.keep(manifest)) {
@@ -582,11 +613,13 @@ impl Launch {
     }
 
     /// A listing may take minutes, and so has a thread of its own too.
-    fn await_the_survey(self: &Arc<Self>, found: &mut Findings) -> Readiness {
+    fn await_the_survey(self: &Arc<Self>, earlier_jobs: &[EarlierJob], found: &mut Findings) -> Readiness {
         if found.survey.is_none() {
-            let launch = self.clone();
+            let (launch, earlier_jobs) = (self.clone(), earlier_jobs.to_vec());
             found.indexes_since.get_or_insert_with(Instant::now);
-            let start = || Signals::kept_from_threads(|| reshuffle_threads::spawn(move || launch.survey()));
+            let start = || {
+                Signals::kept_from_threads(|| reshuffle_threads::spawn(move || launch.survey(&earlier_jobs)))
+            };
             found.surveying.get_or_insert_with(start);
             let Some(thread) = found.surveying.take_if(|it| it.is_finished()) else {
                 return Readiness::Indexing;
@@ -630,7 +663,7 @@ impl Launch {
     }
 
     /// The senders among which this machine's indexing is divided, if there are several.
-    fn sharing(
+    pub(super) fn sharing(
         &self,
         Preparation { roles, senders, share, .. }: &Preparation,
         meeting: &Meeting,
@@ -691,8 +724,12 @@ impl Launch {
             start.roles.0.iter().all(is_asked_for) && start.roles.0.len() == kinds,
             "the head gives this machine nodes that were not asked for"
         );
+        let is_the_job = match settings.judges(&start.roles) {
+            true => found.job == Some(start.job),
+            false => found.holder.manifest.as_ref().is_some_and(|it| self.args.job.gives(start.job, it)),
+        };
         ensure!(
-            !start.roles.reads_the_corpus() || found.job == Some(start.job),
+            !start.roles.reads_the_corpus() || is_the_job,
             "the head names another job than this machine's corpus and settings give"
         );
 

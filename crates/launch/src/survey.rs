@@ -1,5 +1,7 @@
 //! What the head needs in order to choose automatic senders: each machine's room, and the sizes of the shares.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use reshuffle_corpus::{Manifest, ShareSizes, room_for_copies};
 use reshuffle_program::{flags::Transport, indexing::with_progress};
@@ -7,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Launch,
+    rendezvous::protocol::EarlierJob,
     room::{JobSize, WorkerLimits},
 };
 
@@ -42,9 +45,9 @@ impl Launch {
         Ok(Room { bytes: bytes.unwrap_or(0), worker })
     }
 
-    /// Goes by a manifest if this machine has one, and otherwise by a listing. `None` if the corpus cannot be listed.
-    pub(super) fn survey(&self) -> Option<Survey> {
-        if let Some(manifest) = self.manifest_at_hand() {
+    /// Goes by a manifest if this machine has one or can fetch one, and otherwise by a listing. `None` if the corpus cannot be listed.
+    pub(super) fn survey(&self, earlier_jobs: &[EarlierJob]) -> Option<Survey> {
+        if let Some(manifest) = self.manifest_at_hand(earlier_jobs) {
             return Some(self.survey_by(&manifest));
         }
         let (corpus, senders) = (self.args.corpus(), self.settings().most_senders());
@@ -66,13 +69,16 @@ impl Launch {
         }
     }
 
-    fn manifest_at_hand(&self) -> Option<Manifest> {
+    fn manifest_at_hand(&self, earlier_jobs: &[EarlierJob]) -> Option<Manifest> {
         let corpus = self.args.corpus();
         if let Some(place) = &self.args.manifest {
             return place.open_as(corpus.view.as_ref()).ok();
         }
         let kept = self.launch_to_rule_out().map(|_| self.folder.last_manifest());
-        let mut paths = kept.into_iter().chain([corpus.default_manifest_path()]);
-        paths.find_map(|path| Manifest::open(&path).ok()).filter(|_| !self.args.new_job)
+        let meant = earlier_jobs.iter().filter(|it| self.args.request().is_for(it.evidence()));
+        let fetch = || self.fetch_manifest(meant.max_by_key(|it| it.machines)?.recipe.as_ref()?.digest?);
+        let open = |path: PathBuf| Manifest::open(&path).ok();
+        (!self.args.new_job)
+            .then(|| kept.and_then(open).or_else(fetch).or_else(|| open(corpus.default_manifest_path())))?
     }
 }

@@ -14,11 +14,10 @@ use reshuffle_wire::control::LaunchId;
 use super::protocol::{
     Arrival, EarlierJob, LastLaunch, NodeKind, Recorded, Released, Rival, Roles, Settings,
 };
-use super::{automatic, parcel::ParcelId};
+use super::{MANIFEST_KEEPERS, parcel::ParcelId};
 
 /// Gives each kind of node to the first machines that have its credentials, or says which are lacking. If the job
-/// `needs_kept_manifests`, only machines that have those read the corpus. Every machine that could run an automatic sender gets
-/// one, and the head then chooses among them.
+/// `needs_kept_manifests`, only machines that have those read the corpus. Automatic senders come later.
 pub fn roles(
     machines: &[&Arrival],
     settings: &Settings,
@@ -37,25 +36,6 @@ pub fn roles(
         able.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
         for (number, at) in able.into_iter().take(count).enumerate() {
             roles[at].0.push((kind, number));
-        }
-    }
-    // Senders that cannot answer each other would each read all of the corpus.
-    let shares = |at: usize| machines[at].share_port.is_some();
-    if settings.automatic_senders > 0
-        && (0..machines.len()).all(|at| !roles[at].has(NodeKind::Sender) || shares(at))
-    {
-        let mut able = Vec::from_iter((0..machines.len()).filter(|&at| {
-            let Arrival { may_run, reads_the_store, has_manifest, .. } = machines[at];
-            may_run.contains(&NodeKind::Sender)
-                && *reads_the_store
-                && shares(at)
-                && (*has_manifest || !needs_kept_manifests)
-                && !roles[at].has(NodeKind::Sender)
-        }));
-        able.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
-        automatic::add_none_on_a_resume(machines, &mut able, settings.automatic_senders);
-        for (number, at) in (settings.senders..).zip(able) {
-            roles[at].0.push((NodeKind::Sender, number));
         }
     }
     Ok(roles)
@@ -84,16 +64,16 @@ pub fn addresses(machines: &[&Arrival]) -> Vec<IpAddr> {
     machines.iter().map(route_of).map(address_of).collect()
 }
 
-/// Where the senders answer each other, by their numbers. Empty unless there are several, and each has a port.
-pub fn senders(machines: &[&Arrival], roles: &[Roles]) -> Vec<SocketAddr> {
-    let each = machines.iter().zip(addresses(machines)).zip(roles);
-    let by_number = BTreeMap::from_iter(each.filter_map(|((machine, address), roles)| {
-        Some((
-            roles.number_of(NodeKind::Sender)?,
-            machine.share_port.map(|port| SocketAddr::new(address, port)),
-        ))
-    }));
-    by_number.into_values().collect::<Option<Vec<_>>>().filter(|all| all.len() > 1).unwrap_or_default()
+/// Where the machines answer that have kept their jobs' manifests: a few for each job, with their places.
+pub fn manifest_keepers(machines: &[&Arrival]) -> Vec<(usize, SocketAddr)> {
+    let mut counts = BTreeMap::new();
+    let each = machines.iter().zip(addresses(machines)).enumerate().filter(|(_, (it, _))| it.has_manifest);
+    let keepers = each.filter_map(|(at, (it, address))| {
+        let (port, count) = (it.share_port?, counts.entry(it.last.as_ref()?.job.id.0).or_insert(0));
+        *count += 1;
+        (*count <= MANIFEST_KEEPERS).then_some((at, SocketAddr::new(address, port)))
+    });
+    keepers.collect()
 }
 
 fn lack_of(kind: NodeKind) -> String {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
-use reshuffle_corpus::StorePace;
+use reshuffle_corpus::{Edition, StorePace};
 use reshuffle_node::Time;
 use reshuffle_shell::{Network, security::Security};
 use reshuffle_wire::control::LaunchId;
@@ -104,6 +104,14 @@ impl Attendee {
 
     pub fn report_pace(&self, pace: StorePace) {
         _ = self.reports.send(ToHead::Pace(pace));
+    }
+
+    pub fn report_having_read_the_store(&self) {
+        _ = self.reports.send(ToHead::HasReadTheStore);
+    }
+
+    pub fn report_edition(&self, edition: Edition) {
+        _ = self.reports.send(ToHead::Edition(edition));
     }
 
     /// Only for the head's own machine.

@@ -1,16 +1,19 @@
-//! The head's choice of automatic senders, and its watch over them while the machines index. The launch does without any
-//! that fails, stands still, is far too slow or finds another corpus, and that sender's machine stays a worker.
+//! The head's choice of automatic senders, and its watch over them while the machines index.
+//!
+//! The number of shares stays. Each goes to its last holder, or else to any machine that can read the store and has room.
+//! A sender that fails, stands still or is far too slow is dismissed, and its machine stays a worker.
 
-use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use reshuffle_corpus::StorePace;
 use reshuffle_node::Time;
 
 use super::{
-    assignment,
+    STORE_ANSWERS_WITHIN,
     caller::Caller,
     fit::Fit,
-    protocol::{Arrival, NodeKind, Roles, Settings, Stage},
+    protocol::{Arrival, NodeKind, Roles, Settings, Share, Stage},
+    shares::{Claim, Shares, last_holders},
 };
 use crate::survey::{Room, Survey};
 
@@ -34,200 +37,258 @@ fn is_too_slow(pace: StorePace, first: StorePace, shares: usize) -> bool {
             < first.bytes as f64 * pace.busy.as_secs_f64()
 }
 
-/// Whether the machine has been in a launch of the job that its line means.
-fn resumes(machine: &Arrival) -> bool {
-    machine.answers_for_last && machine.last.is_some() && !machine.wants_a_new_job
-}
-
-/// Whether the machine has read the corpus for that job. Any other would have to index all of it alone.
-fn has_indexed(machine: &Arrival) -> bool {
-    resumes(machine) && machine.has_manifest
-}
-
-/// Leaves a job that resumes the senders that it had, among the `able` machines. A newcomer between two of those takes a
-/// number and is then withdrawn, so that their shares stay as they were. But none takes a number that a former sender
-/// needs, since there are only the `most`.
-pub fn add_none_on_a_resume(machines: &[&Arrival], able: &mut Vec<usize>, most: usize) {
-    if machines.iter().any(|it| resumes(it)) {
-        able.truncate(able.iter().rposition(|&at| has_indexed(machines[at])).map_or(0, |last| last + 1));
-        let had_a_share = |at: usize| machines[at].last.as_ref().is_some_and(|it| it.share.is_some());
-        let mut kept = able.clone();
-        kept.sort_by_key(|&at| (!has_indexed(machines[at]), !had_a_share(at)));
-        kept.truncate(most);
-        able.retain(|at| kept.contains(at));
-    }
+/// What the machines are to do about automatic senders.
+pub enum Deal {
+    /// Nothing may be read yet, since the shares' sizes are unknown.
+    AwaitsSurvey,
+    /// Nor while the machines that have failed to read the store try once more.
+    AwaitsProbes,
+    /// With the places of the machines that get no share for want of room.
+    Done(Shares, Vec<usize>),
 }
 
 #[derive(Default)]
 pub struct AutomaticSenders {
-    /// The first sender's machine has answered the call for a survey.
-    is_surveyed: bool,
-    /// The survey's first answer, which stands, so that no share moves.
+    /// When the first sender's machine answered the call for a survey.
+    surveyed_at: Option<Time>,
     survey: Option<Box<Survey>>,
     /// The incarnations of the machines that are to run none.
-    withdrawn: BTreeSet<u64>,
-    /// The incarnations of all senders' machines by their numbers, as indexing began.
-    numbered: Vec<u64>,
-    /// The first master's machine has begun to index.
-    may_index: bool,
-    /// Since when that machine and the needed senders' have been prepared.
+    dismissed: BTreeSet<u64>,
+    /// The incarnation of each share's latest holder. Empty until the shares are dealt, and of one length from then on.
+    holders: Vec<Option<u64>>,
+    /// The incarnations of the machines among which a new job's holders were chosen.
+    were_weighed: BTreeSet<u64>,
+    /// Since when the first master's machine and the first sender's have been prepared.
     awaited_since: Option<Time>,
 }
 
-/// The first sender's machine, and those of the automatic senders in the order of their numbers.
-fn places_of_senders(roles: &[Roles]) -> Option<(usize, Vec<usize>)> {
-    let mut places = Vec::from_iter((0..roles.len()).filter(|&at| roles[at].has(NodeKind::Sender)));
-    places.sort_by_key(|&at| roles[at].number_of(NodeKind::Sender));
-    places.split_first().map(|(first, others)| (*first, others.to_vec()))
+/// The machines of a launch, by their places.
+pub struct Company<'a> {
+    pub settings: &'a Settings,
+    pub callers: &'a [&'a Caller],
+    /// Their arrivals, without the folders that do not count.
+    pub arrivals: &'a [&'a Arrival],
 }
 
-fn rooms_at<'a>(places: &[usize], machines: &[&'a Caller]) -> Vec<&'a Room> {
-    places.iter().map(|&at| &machines[at].arrival.room).collect()
+impl Company<'_> {
+    fn rooms_at(&self, places: &[usize]) -> Vec<&Room> {
+        places.iter().map(|&at| &self.arrivals[at].room).collect()
+    }
+
+    fn has_read_the_store(&self, at: usize) -> bool {
+        self.arrivals[at].reads_the_store || self.callers[at].has_read_the_store
+    }
 }
 
 impl AutomaticSenders {
-    pub fn note(&mut self, stage: &Stage) {
-        if let (Stage::Surveyed(survey), false) = (stage, self.is_surveyed) {
-            (self.is_surveyed, self.survey) = (true, survey.clone());
+    pub fn note(&mut self, now: Time, stage: &Stage) {
+        if let (Stage::Surveyed(survey), None) = (stage, self.surveyed_at) {
+            (self.surveyed_at, self.survey) = (Some(now), survey.clone());
         }
     }
 
-    /// Whether nothing may be read yet, since the shares' sizes are unknown.
-    pub fn awaits_a_survey(&self, settings: &Settings, roles: &[Roles]) -> bool {
-        !self.is_surveyed && roles.iter().any(|it| settings.has_an_automatic_sender(it))
+    pub fn is_dismissed(&self, machine: &Arrival) -> bool {
+        self.dismissed.contains(&machine.incarnation)
     }
 
-    /// Leaves in the `roles` only the automatic senders that fit. Returns the places of the machines that lack room.
-    pub fn choose(&self, settings: &Settings, machines: &[&Caller], roles: &mut [Roles]) -> Vec<usize> {
-        let Some((first, mut others)) = places_of_senders(roles).filter(|_| settings.automatic_senders > 0)
-        else {
-            return Vec::new();
-        };
-        others.iter().for_each(|&at| roles[at] = settings.needed_of(&roles[at]));
-        let Some(survey) = &self.survey else { return Vec::new() };
-        let fit = Fit { survey, machines: machines.len(), first: &machines[first].arrival.room };
-        let chosen = fit.choose(&rooms_at(&others, machines), settings.most_senders());
-        for (number, &at) in (1..).zip(&chosen) {
-            roles[others[at]].0.push((NodeKind::Sender, number));
-        }
-        others.retain(|&at| !roles[at].has(NodeKind::Sender) && chosen.len() < settings.automatic_senders);
-        others
-    }
-
-    /// A listing only hints at the size of staged copies. If the true ones do not fit, the first sender goes on alone.
-    fn review_the_room(&mut self, machines: &[&Caller], roles: &[Roles]) {
-        let Some((first, others)) = places_of_senders(roles) else { return };
-        let Stage::Prepared { survey: Some(survey), .. } = &machines[first].stage else { return };
-        let fit = Fit { survey, machines: machines.len(), first: &machines[first].arrival.room };
-        if fit.is_better_alone(&rooms_at(&others, machines)) {
-            self.withdrawn.extend(others.iter().map(|&at| machines[at].arrival.incarnation));
-        }
-    }
-
-    /// Gives automatic senders the numbers that they had when indexing began, since files are dealt by those. A machine that
-    /// has come since gets none. Returns the senders' addresses, with port 0 for each that has gone.
-    pub fn keep_numbers(
-        &mut self,
-        settings: &Settings,
-        machines: &[&Arrival],
-        roles: &mut [Roles],
-    ) -> Vec<SocketAddr> {
-        let holder_of = |roles: &[Roles], number| {
-            roles.iter().position(|it| it.number_of(NodeKind::Sender) == Some(number))
-        };
-        if !self.may_index {
-            self.numbered =
-                (0..).map_while(|number| Some(machines[holder_of(roles, number)?].incarnation)).collect();
-        }
-        for (machine, roles) in
-            machines.iter().zip(&mut *roles).filter(|it| settings.has_an_automatic_sender(it.1))
-        {
-            let number = self.numbered.iter().position(|&it| it == machine.incarnation);
-            *roles = settings.needed_of(roles);
-            roles
-                .0
-                .extend(number.filter(|&it| it >= settings.senders).map(|number| (NodeKind::Sender, number)));
-        }
-        let mut senders = assignment::senders(machines, roles);
-        if let Some(first) = senders.first().copied() {
-            for gone in (settings.senders..self.numbered.len()).filter(|&it| holder_of(roles, it).is_none()) {
-                senders.insert(gone.min(senders.len()), SocketAddr::new(first.ip(), 0));
+    /// Adds the automatic senders to the `roles`.
+    pub fn decide(&mut self, now: Time, company: &Company, roles: &mut Vec<Roles>, round: u64) -> Deal {
+        loop {
+            let mut with_senders = roles.clone();
+            let deal = self.deal(now, company, &mut with_senders);
+            if !matches!(&deal, Deal::Done(shares, _) if self.review(now, company, &with_senders, shares, round))
+            {
+                *roles = with_senders;
+                return deal;
             }
         }
-        senders
     }
 
-    /// Notes which senders the launch must do without. `roles` has one entry for each of the `machines`.
-    pub fn review(
+    fn deal(&mut self, now: Time, company: &Company, roles: &mut [Roles]) -> Deal {
+        let Company { settings, callers, arrivals } = *company;
+        let first = roles.iter().position(Roles::has_first_sender);
+        // Senders that cannot answer each other would each read all of the corpus.
+        let Some(first) =
+            first.filter(|&at| settings.automatic_senders > 0 && arrivals[at].share_port.is_some())
+        else {
+            return Deal::Done(Shares::of_named_senders(arrivals, roles), Vec::new());
+        };
+        // A listing only hints at the size of staged copies.
+        if let Stage::Prepared { survey: Some(exact), .. } = &callers[first].stage
+            && self.survey.as_ref() != Some(exact)
+        {
+            self.survey = Some(exact.clone());
+        }
+        let mut candidates = Vec::from_iter((0..arrivals.len()).filter(|&at| {
+            let it = arrivals[at];
+            at != first
+                && it.may_run.contains(&NodeKind::Sender)
+                && it.share_port.is_some()
+                && !self.is_dismissed(it)
+        }));
+        // The job depends on a master's machine anyway.
+        candidates.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
+        if self.holders.is_empty()
+            && let Err(wait) = self.count_the_shares(now, company, first, candidates.clone())
+        {
+            return wait;
+        }
+        let (mut held, own) = self.keep_holders(company, first, &candidates);
+        let others = (0..held.len()).filter(|&share| share != own && held[share].is_some());
+        Vec::from_iter(others.skip(settings.automatic_senders)).into_iter().for_each(|it| held[it] = None);
+
+        candidates.retain(|&at| company.has_read_the_store(at) && !held.contains(&Some(at)));
+        let may_have_more = |held: &[Option<usize>]| held.iter().flatten().count() < settings.most_senders();
+        if let Some(fit) = self.fit(company, first) {
+            for number in 0..held.len() {
+                if held[number].is_none() && may_have_more(&held) {
+                    let share = Share { number, of: held.len() };
+                    held[number] = fit
+                        .heir_to(share, own, &company.rooms_at(&candidates))
+                        .map(|it| candidates.remove(it));
+                }
+            }
+        }
+        for (holder, at) in self.holders.iter_mut().zip(&held) {
+            // One that is silent keeps its share until another takes that.
+            *holder = at.map(|at| arrivals[at].incarnation).or(*holder);
+        }
+        // A sender keeps its number when another goes, unless there are more shares than numbers.
+        let others = held.iter().enumerate().filter(|&(share, _)| share != own).map(|(_, at)| at);
+        let others = others.filter(|it| it.is_some() || held.len() <= settings.most_senders());
+        for (number, &at) in (1..).zip(others) {
+            at.into_iter().for_each(|at| roles[at].0.push((NodeKind::Sender, number)));
+        }
+        let was_weighed =
+            |at: usize| held.contains(&None) || self.were_weighed.contains(&arrivals[at].incarnation);
+        candidates.retain(|&at| self.survey.is_some() && may_have_more(&held) && was_weighed(at));
+        Deal::Done(Shares::new(arrivals, held), candidates)
+    }
+
+    fn fit<'a>(&'a self, company: &'a Company, first: usize) -> Option<Fit<'a>> {
+        let survey = self.survey.as_ref()?;
+        Some(Fit { survey, machines: company.arrivals.len(), first: &company.arrivals[first].room })
+    }
+
+    /// The place of each share's holder so far, and the first sender's share. A last holder has the copies, so it comes
+    /// before a machine that has stood in for it.
+    fn keep_holders(
+        &self,
+        company: &Company,
+        first: usize,
+        candidates: &[usize],
+    ) -> (Vec<Option<usize>>, usize) {
+        let (arrivals, of) = (company.arrivals, self.holders.len());
+        let mut places = [&[first], candidates].concat();
+        let place_of =
+            |it: &Option<u64>| places.iter().copied().find(|&at| Some(arrivals[at].incarnation) == *it);
+        let so_far = Vec::from_iter(self.holders.iter().map(place_of));
+        places.sort_by_key(|&at| !so_far.contains(&Some(at)));
+        let mut held = last_holders(arrivals, &places, of);
+        let share_of_the_first = |held: &[Option<usize>]| held.iter().position(|&it| it == Some(first));
+        if let Some(fit) = self.fit(company, first) {
+            let own = share_of_the_first(&held).unwrap_or(0);
+            for (number, holder) in held.iter_mut().enumerate() {
+                holder.take_if(|&mut at| {
+                    at != first && !fit.may_keep(Share { number, of }, own, &arrivals[at].room)
+                });
+            }
+        }
+        // The launch needs that sender, so it takes another's share if none is free.
+        let cost =
+            |&share: &usize| (held[share].is_some(), so_far[share] != Some(first), so_far[share].is_some());
+        let own = share_of_the_first(&held).or((0..of).min_by_key(cost)).expect("there is a share");
+        held[own] = Some(first);
+        for (share, holder) in so_far.into_iter().enumerate() {
+            if held[share].is_none() && !held.contains(&holder) {
+                held[share] = holder;
+            }
+        }
+        (held, own)
+    }
+
+    /// A job that has shares keeps their number. Any other gets as many as fit, with their holders.
+    fn count_the_shares(
         &mut self,
         now: Time,
-        settings: &Settings,
-        machines: &[&Caller],
-        roles: &[Roles],
-        round: u64,
-        has_listed_again: bool,
-    ) {
-        self.review_the_room(machines, roles);
-        let each = || machines.iter().zip(roles);
-        let job_of = |caller: &Caller| match caller.stage {
-            Stage::Prepared { job, round: theirs, .. } if theirs == round => Some(job),
-            _ => None,
+        company: &Company,
+        first: usize,
+        mut candidates: Vec<usize>,
+    ) -> Result<(), Deal> {
+        let Company { settings, arrivals, .. } = *company;
+        let is_new_job = arrivals[first].wants_a_new_job;
+        let latest = arrivals.iter().filter_map(|it| Claim::of(it)).max();
+        let may_grow = is_new_job && arrivals.iter().all(|it| it.share.is_none());
+        let count = latest.map(|it| it.share.of);
+        let count = count.filter(|&it| !may_grow || it > candidates.len().min(settings.automatic_senders));
+        let held = count.map(|it| last_holders(arrivals, &[&candidates, &[first][..]].concat(), it));
+        // A job that had one sender has all its copies on that machine.
+        let has_indexed = |it: &Arrival| it.resumed().is_some() && it.has_manifest && !is_new_job;
+        if held.is_none() && arrivals.iter().any(|it| has_indexed(it)) {
+            candidates.retain(|&at| has_indexed(arrivals[at]));
+        }
+        // That a machine could not read the store says nothing of it, if the first sender could not either.
+        let is_in_doubt = !arrivals[first].reads_the_store
+            && held.as_ref().is_none_or(|it| it.contains(&None))
+            && candidates.iter().any(|&at| {
+                !company.has_read_the_store(at) && held.as_ref().is_none_or(|it| !it.contains(&Some(at)))
+            });
+        let able = Vec::from_iter(candidates.iter().copied().filter(|&at| company.has_read_the_store(at)));
+        match self.surveyed_at {
+            None if is_in_doubt || !able.is_empty() || held.is_some() && !candidates.is_empty() => {
+                return Err(Deal::AwaitsSurvey);
+            }
+            Some(at) if is_in_doubt && now < at + STORE_ANSWERS_WITHIN => return Err(Deal::AwaitsProbes),
+            _ => {}
+        }
+        self.were_weighed =
+            able.iter().filter(|_| count.is_none()).map(|&at| arrivals[at].incarnation).collect();
+        let choose = || {
+            let fit = self.fit(company, first);
+            let chosen = fit.map(|it| it.choose(&company.rooms_at(&able), settings.most_senders()));
+            let places = [first].into_iter().chain(chosen.into_iter().flatten().map(|it| able[it]));
+            places.map(|at| Some(arrivals[at].incarnation)).collect()
         };
-        self.may_index |= each().any(|(it, roles)| {
-            roles.has_first_master()
-                && matches!(
-                    it.stage,
-                    Stage::Indexing(_) | Stage::WaitsForTheStore(_) | Stage::Prepared { .. }
-                )
-        });
-        let needed =
-            each().filter(|(_, it)| it.has_first_master() || settings.needed_of(it).has(NodeKind::Sender));
-        let jobs: Option<Vec<_>> = needed.map(|(caller, _)| job_of(caller)).collect();
-        self.awaited_since = jobs.as_ref().map(|_| self.awaited_since.unwrap_or(now));
-        let is_resumed = machines.iter().any(|it| resumes(&it.arrival));
-        let first = each().find(|(_, it)| it.number_of(NodeKind::Sender) == Some(0)).map(|(it, _)| it.pace);
-        for (caller, roles) in each().filter(|(_, roles)| settings.has_an_automatic_sender(roles)) {
+        self.holders = count.map_or_else(choose, |count| vec![None; count]);
+        Ok(())
+    }
+
+    /// Notes which senders the launch must do without. Returns whether there are more, whose shares must be dealt again.
+    fn review(&mut self, now: Time, company: &Company, roles: &[Roles], shares: &Shares, round: u64) -> bool {
+        let Company { settings, callers, arrivals } = *company;
+        let Some(first) = roles.iter().position(Roles::has_first_sender) else { return false };
+        let automatic =
+            Vec::from_iter((0..roles.len()).filter(|&at| settings.has_an_automatic_sender(&roles[at])));
+        let is_prepared =
+            |at: usize| matches!(callers[at].stage, Stage::Prepared { round: it, .. } if it == round);
+        let share_at = |at: usize| Some((shares.of(at)?, &arrivals[at].room));
+        let is_better_alone = is_prepared(first)
+            && self
+                .fit(company, first)
+                .is_some_and(|it| it.is_better_alone(automatic.iter().filter_map(|&at| share_at(at))));
+        let are_prepared =
+            is_prepared(first) && roles.iter().position(Roles::has_first_master).is_some_and(is_prepared);
+        self.awaited_since = are_prepared.then(|| self.awaited_since.unwrap_or(now));
+        let dismissed_before = self.dismissed.len();
+        for at in automatic {
+            let caller = callers[at];
             let has_lasted =
                 |limit| self.awaited_since.is_some_and(|since| now >= since.max(caller.stage_since) + limit);
-            let must_go = match (&caller.stage, job_of(caller)) {
-                (Stage::Withdrawn, _) => true,
-                _ if is_resumed && !has_indexed(&caller.arrival) => true,
-                (_, Some(job)) => has_listed_again && jobs.as_ref().is_some_and(|jobs| !jobs.contains(&job)),
-                (Stage::WaitsForTheStore(_), _) => has_lasted(WAITS_FOR_THE_STORE_FOR),
+            let must_go = match caller.stage {
+                Stage::Withdrawn => true,
+                _ if is_better_alone => true,
+                _ if is_prepared(at) || caller.holds(callers[first].edition, shares.of(at)) => false,
+                Stage::WaitsForTheStore(_) => has_lasted(WAITS_FOR_THE_STORE_FOR),
                 // The launch would wait for a master's machine anyway.
-                _ if !roles.has(NodeKind::Master)
-                    && first.is_some_and(|first| is_too_slow(caller.pace, first, self.numbered.len())) =>
+                _ if !roles[at].has(NodeKind::Master)
+                    && is_too_slow(caller.pace, callers[first].pace, self.holders.len()) =>
                 {
                     true
                 }
                 _ => has_lasted(STANDS_STILL_FOR),
             };
-            self.withdrawn.extend(must_go.then_some(caller.arrival.incarnation));
+            self.dismissed.extend(must_go.then_some(caller.arrival.incarnation));
         }
-    }
-
-    /// Takes those senders out of the `roles`. They keep their numbers among the `senders`, or nearly every file would
-    /// get another holder, and be read again.
-    pub fn withdraw(
-        &self,
-        settings: &Settings,
-        machines: &[&Caller],
-        roles: &mut [Roles],
-        senders: &mut [SocketAddr],
-    ) {
-        for (caller, roles) in machines.iter().zip(roles) {
-            if self.withdrawn.contains(&caller.arrival.incarnation) && settings.has_an_automatic_sender(roles)
-            {
-                let address = roles.number_of(NodeKind::Sender).and_then(|number| senders.get_mut(number));
-                address.into_iter().for_each(|it| it.set_port(0));
-                *roles = settings.needed_of(roles);
-            }
-        }
-    }
-
-    /// The roles for which a machine is to prepare now. Machines that share a cache index one at a time, so an automatic
-    /// sender that came first and then stood still would hold up the master's machine for ever.
-    pub fn to_prepare_for(&self, settings: &Settings, roles: &Roles) -> Roles {
-        if self.may_index || roles.has(NodeKind::Master) { roles.clone() } else { settings.needed_of(roles) }
+        self.dismissed.len() > dismissed_before
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reshuffle_corpus::StorePace;
+use reshuffle_corpus::{Edition, StorePace};
 use reshuffle_node::{LinkId, Time};
 use reshuffle_wire::{
     bounds::{Bounded, SHORT_BYTES},
@@ -11,7 +11,7 @@ use reshuffle_wire::{
 
 use super::{
     parcel::ParcelId,
-    protocol::{Arrival, FromHead, Job, Stage, ToHead},
+    protocol::{Arrival, FromHead, Job, Share, Stage, ToHead},
 };
 
 /// For a long line, a survey, or a caller's lists. The head keeps only so many [long](Caller::is_long) callers.
@@ -45,6 +45,10 @@ pub struct Caller {
     pub has_shown_drops_to: Option<LaunchId>,
     /// As in [`ToHead::Pace`].
     pub pace: StorePace,
+    /// As in [`ToHead::HasReadTheStore`].
+    pub has_read_the_store: bool,
+    /// As in [`ToHead::Edition`].
+    pub edition: Option<Edition>,
     /// The caller has the manifests of its last job, and has found that the line gives that up.
     pub gave_up: Option<Job>,
     /// The sizes of its arrival with its lists, and of its last report.
@@ -71,6 +75,8 @@ impl Caller {
             has_finished: false,
             has_shown_drops_to: None,
             pace: Default::default(),
+            has_read_the_store: false,
+            edition: None,
             gave_up: None,
             bytes: [bytes.saturating_add(arrival.lists.map_or(0, |it| it.bytes)), 0],
             arrived_at: now,
@@ -78,6 +84,10 @@ impl Caller {
             told: None,
             arrival,
         }
+    }
+
+    pub fn holds(&self, edition: Option<Edition>, share: Option<Share>) -> bool {
+        edition.zip(share).is_some_and(|(edition, share)| self.stage == Stage::Holds(edition, share))
     }
 
     /// Whether the head has its lists.

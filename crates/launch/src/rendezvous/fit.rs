@@ -8,7 +8,10 @@ use std::cmp::Reverse;
 
 use reshuffle_corpus::ShareSize;
 
-use crate::survey::{Room, Survey};
+use crate::{
+    last_launch::Share,
+    survey::{Room, Survey},
+};
 
 /// The bytes that do not fit, gravest first. A job cannot do without staged copies, whereas a missing mirror costs requests.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +33,16 @@ impl Lack {
             staged_after_losses: self.staged_after_losses.saturating_sub(room),
             mirrors: self.mirrors.saturating_sub(room.saturating_sub(self.staged)),
             mirrors_after_losses: self.mirrors_after_losses.saturating_sub(room),
+        }
+    }
+
+    /// Two needs of one machine.
+    fn and(self, other: Self) -> Self {
+        Self {
+            staged: self.staged.saturating_add(other.staged),
+            staged_after_losses: self.staged_after_losses.saturating_add(other.staged_after_losses),
+            mirrors: self.mirrors.saturating_add(other.mirrors),
+            mirrors_after_losses: self.mirrors_after_losses.saturating_add(other.mirrors_after_losses),
         }
     }
 
@@ -65,7 +78,7 @@ impl Fit<'_> {
             }
             Some((lack, chosen))
         };
-        // The head chooses many times a second, and with ample room it need try only one count.
+        // With ample room only one count is tried.
         let mut best: Option<(Lack, Vec<usize>)> = None;
         for (lack, chosen) in (1..=most_senders.min(rooms.len() + 1)).rev().filter_map(choice_of) {
             if lack == Lack::default() {
@@ -76,23 +89,43 @@ impl Fit<'_> {
         best.map(|(_, chosen)| chosen).unwrap_or_default()
     }
 
+    /// The place among the `candidates` of the one that should take a vacant share: the first of those that lack least. None
+    /// does if the first sender, which has the share `own`, would be better off with both.
+    pub fn heir_to(&self, share: Share, own: usize, candidates: &[&Room]) -> Option<usize> {
+        let (need, firsts_lack) = self.need_and_firsts_lack(share, own)?;
+        let (lack, place) = candidates.iter().map(|it| need.beyond(self.bytes_in(it))).zip(0..).min()?;
+        (lack <= firsts_lack).then_some(place)
+    }
+
+    /// Likewise for the share's last holder, which loses it only over staged copies.
+    pub fn may_keep(&self, share: Share, own: usize, room: &Room) -> bool {
+        self.need_and_firsts_lack(share, own)
+            .is_none_or(|(need, firsts_lack)| need.beyond(self.bytes_in(room)).staged <= firsts_lack.staged)
+    }
+
+    fn need_and_firsts_lack(&self, share: Share, own: usize) -> Option<(Lack, Lack)> {
+        let need = self.need_of(share.number, share.of)?;
+        Some((need, need.and(self.need_of(own, share.of)?).beyond(self.bytes_in(self.first))))
+    }
+
     /// Whether the first sender alone has room for the staged copies, and some of these `others` have none for theirs.
-    pub fn is_better_alone(&self, others: &[&Room]) -> bool {
-        let stages = |number, senders, room| {
-            self.need_of(number, senders).is_none_or(|it| it.staged_after_losses <= self.bytes_in(room))
+    pub fn is_better_alone<'r>(&self, mut others: impl Iterator<Item = (Share, &'r Room)>) -> bool {
+        let stages = |Share { number, of }, room| {
+            self.need_of(number, of).is_none_or(|it| it.staged_after_losses <= self.bytes_in(room))
         };
-        stages(0, 1, self.first)
-            && !(1..).zip(others).all(|(number, it)| stages(number, others.len() + 1, it))
+        stages(Share { number: 0, of: 1 }, self.first) && !others.all(|(share, room)| stages(share, room))
     }
 
     fn bytes_in(&self, room: &Room) -> u64 {
         room.beyond_the_worker(&self.survey.job)
     }
 
-    /// What a machine with no room would lack. `None` if the survey has no such share.
+    /// What a machine with no room would lack. `None` if the survey has no shares.
     fn need_of(&self, number: usize, senders: usize) -> Option<Lack> {
-        let shares = self.survey.shares.0.get(senders - 1)?;
-        let ShareSize { staged_bytes, mirror_bytes } = *shares.get(number)?;
+        // A job may have more shares than this launch can have senders. Those of a smaller count are no smaller.
+        let shares = self.survey.shares.0.get(senders - 1).or(self.survey.shares.0.last())?;
+        let number = number.checked_rem(shares.len())?;
+        let ShareSize { staged_bytes, mirror_bytes } = shares[number];
         // All files of a lost sender may fall to one other. The first is not counted as lost, since the launch needs it.
         let after_losses = |bytes_of: fn(&ShareSize) -> u64| {
             let others = shares.iter().enumerate().skip(1).filter(|(other, _)| *other != number);

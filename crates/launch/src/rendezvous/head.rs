@@ -18,7 +18,7 @@ use reshuffle_wire::{
 
 use super::{
     ANOTHER_LAUNCH, HEARTBEAT_EVERY, SILENT_AFTER, TICK, assignment,
-    automatic::AutomaticSenders,
+    automatic::{AutomaticSenders, Company, Deal},
     awake::AwakeClock,
     caller::{Answers, Caller, LONG_BYTES},
     depot::Depot,
@@ -286,33 +286,33 @@ impl Head {
             arrivals.iter().fold(first_round, |round, machine| machine.incarnation.wrapping_add(round));
         let (mut automatic, callers) =
             (self.automatic.borrow_mut(), Vec::from_iter(machines.iter().map(|it| it.1)));
-        let awaits_a_survey = automatic.awaits_a_survey(&self.settings, &roles);
-        let lack_room = automatic.choose(&self.settings, &callers, &mut roles);
-        let mut senders = automatic.keep_numbers(&self.settings, &arrivals, &mut roles);
-        if awaits_a_survey {
-            roles.iter_mut().filter(|it| !it.has_first_sender()).for_each(|it| it.0.clear());
-        } else {
-            automatic.review(now, &self.settings, &callers, &roles, round, self.lists_again.get());
-        }
-        automatic.withdraw(&self.settings, &callers, &mut roles, &mut senders);
-        let shares = Shares::deal(&self.settings, &arrivals, &roles, senders);
+        let company = Company { settings: &self.settings, callers: &callers, arrivals: &arrivals };
+        let deal = automatic.decide(now, &company, &mut roles, round);
+        let (is_dealt, probes) = (matches!(deal, Deal::Done(..)), matches!(deal, Deal::AwaitsProbes));
+        let (shares, lack_room) = match deal {
+            Deal::Done(shares, lack_room) => (shares, lack_room),
+            Deal::AwaitsSurvey | Deal::AwaitsProbes => {
+                roles.iter_mut().filter(|it| !it.has_first_sender()).for_each(|it| it.0.clear());
+                Default::default()
+            }
+        };
+        let edition = roles.iter().position(Roles::has_first_sender).and_then(|at| callers[at].edition);
+        let manifest_keepers = assignment::manifest_keepers(&arrivals);
         // The store's treatment of an automatic sender is no reason to end the launch.
-        let must_read = |roles: &Roles| self.settings.needed_of(roles).reads_the_corpus();
+        let judges = |roles: &Roles| self.settings.judges(roles);
         let may_go_on = succession::launches_that_may_go_on(&arrivals);
         let stuck = callers.iter().zip(&roles).find_map(|(it, roles)| match &it.stage {
-            Stage::WaitsForTheStore(request) if must_read(roles) => {
+            Stage::WaitsForTheStore(request) if judges(roles) => {
                 Some((it.arrival.host.clone(), request.clone()))
             }
             _ => None,
         });
         for (at, ((link, caller), roles)) in machines.iter().zip(&roles).enumerate() {
-            let surveys = awaits_a_survey && roles.has_first_sender();
+            let surveys = !is_dealt && roles.has_first_sender();
             let last_may_go_on =
                 caller.arrival.last.as_ref().is_some_and(|last| may_go_on.contains(&last.id));
-            let (roles, earlier_jobs) =
-                (automatic.to_prepare_for(&self.settings, roles), earlier_jobs.clone());
-            let (is_a_reader, waits_for_the_store) =
-                (roles.reads_the_corpus(), stuck.clone().filter(|_| must_read(&roles)));
+            let is_a_judge = judges(roles);
+            let keepers = manifest_keepers.iter().filter(|&&(keeper, _)| is_a_judge && keeper != at);
             let reported = if roles.has_first_master() { &arrivals[..] } else { &[] };
             let disks = reported.iter().map(|it| it.disk).collect();
             let remembered = roles.has_first_master().then(|| lasts(|it| it.answers_for_last));
@@ -325,35 +325,43 @@ impl Head {
             answers.push((
                 *link,
                 FromHead::Prepare(Preparation {
-                    share: shares.of(&roles),
-                    roles,
-                    earlier_jobs,
-                    records: if is_a_reader { records.clone() } else { Vec::new() },
+                    share: shares.of(at),
+                    roles: roles.clone(),
+                    earlier_jobs: if is_a_judge { earlier_jobs.clone() } else { Vec::new() },
+                    manifests_at: keepers.map(|&(_, address)| address).collect(),
+                    records: if is_a_judge { records.clone() } else { Vec::new() },
                     machines: count,
                     round,
                     disks,
                     known_launches,
-                    given_up: if is_a_reader { given_up.clone() } else { BTreeSet::new() },
-                    checked: if is_a_reader { checked.clone() } else { Vec::new() },
+                    given_up: if is_a_judge { given_up.clone() } else { BTreeSet::new() },
+                    checked: if is_a_judge { checked.clone() } else { Vec::new() },
                     has_a_stand_in: has_stand_ins && !caller.arrival.has_manifest,
                     last_may_go_on,
                     lists_again: self.lists_again.get(),
-                    waits_for_the_store,
+                    waits_for_the_store: stuck.clone().filter(|_| is_a_judge),
                     takes_progress: true,
                     surveys,
+                    probes,
+                    is_dealt,
+                    edition: edition.filter(|_| roles.reads_the_corpus() && !is_a_judge),
+                    is_dismissed: automatic.is_dismissed(&caller.arrival),
                     lacks_room: lack_room.contains(&at),
-                    senders: if is_a_reader { shares.holders.clone() } else { Vec::new() },
+                    senders: if roles.reads_the_corpus() { shares.addresses.clone() } else { Vec::new() },
                 }),
             ));
         }
-        if awaits_a_survey || awaits_lists {
+        if !is_dealt || awaits_lists {
             return Ok(None);
         }
-        let agreed = agreed_job(&machines, &roles, round);
+        let agreed = agreed_job(&self.settings, &machines, &roles, round);
         if agreed.is_err() && !self.lists_again.replace(true) {
             return Ok(None);
         }
-        let Some(job) = agreed? else { return Ok(None) };
+        let is_ready = |at: usize| {
+            judges(&roles[at]) || !roles[at].reads_the_corpus() || callers[at].holds(edition, shares.of(at))
+        };
+        let Some(job) = agreed?.filter(|_| (0..count).all(is_ready)) else { return Ok(None) };
         let participants = participants(now, &machines, &arrivals, roles, &shares, job)?;
         Ok(Some(Running::new(self.own, &self.settings, self.patience, participants)))
     }
@@ -418,13 +426,19 @@ impl Head {
     }
 }
 
-/// The job, once every machine is ready, and those that read the corpus are prepared. Fails if they have found
+/// The job, once every machine is ready, and those that judge the corpus are prepared. Fails if they have found
 /// different ones.
-fn agreed_job(machines: &[(LinkId, &Caller)], roles: &[Roles], round: u64) -> Result<Option<Job>, String> {
+fn agreed_job(
+    settings: &Settings,
+    machines: &[(LinkId, &Caller)],
+    roles: &[Roles],
+    round: u64,
+) -> Result<Option<Job>, String> {
     let mut first: Option<(Job, &String)> = None;
     for ((_, caller), roles) in machines.iter().zip(roles) {
         let job = match caller.stage {
-            Stage::Ready | Stage::Prepared { .. } if !roles.reads_the_corpus() => continue,
+            _ if roles.reads_the_corpus() && !settings.judges(roles) => continue,
+            Stage::Ready | Stage::Holds(..) | Stage::Prepared { .. } if !roles.reads_the_corpus() => continue,
             Stage::Prepared { job, master_port, round: theirs, .. }
                 if theirs == round && (master_port.is_some() || !roles.has(NodeKind::Master)) =>
             {
@@ -497,8 +511,9 @@ fn participants(
             job_size: job_size.cloned(),
             members,
             masters,
-            senders: if roles.has(NodeKind::Sender) { shares.holders.clone() } else { Vec::new() },
-            share: shares.of(&roles),
+            senders: if roles.has(NodeKind::Sender) { shares.addresses.clone() } else { Vec::new() },
+            share: shares.of(rank),
+            manifests_at: Vec::new(),
             beside_masters: beside_masters.clone(),
             needs_the_head,
             head,
@@ -549,7 +564,7 @@ impl Machine for Head {
                     let own = caller.arrival.last.as_ref().filter(|_| caller.arrival.has_manifest);
                     caller.gave_up = own.map(|last| last.job).filter(|job| given_up.contains(job));
                 }
-                self.automatic.get_mut().note(&stage);
+                self.automatic.get_mut().note(now, &stage);
                 if stage != caller.stage {
                     caller.stage_since = now;
                 }
@@ -565,6 +580,8 @@ impl Machine for Head {
             (Ok(ToHead::Finished), Some(caller)) => caller.has_finished = true,
             (Ok(ToHead::HasShownDrops(launch)), Some(caller)) => caller.has_shown_drops_to = Some(launch),
             (Ok(ToHead::Pace(pace)), Some(caller)) => caller.pace = pace,
+            (Ok(ToHead::HasReadTheStore), Some(caller)) => caller.has_read_the_store = true,
+            (Ok(ToHead::Edition(edition)), Some(caller)) => caller.edition = Some(edition),
             (Ok(ToHead::Parcel(parcel)), Some(_)) => self.depot.receive(parcel, &mut self.callers),
             (outcome, _) => {
                 // A machine of another version reads ours from any answer.

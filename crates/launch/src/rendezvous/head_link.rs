@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshuffle_corpus::StorePace;
+use reshuffle_corpus::{Edition, StorePace};
 use reshuffle_node::{LinkId, Machine, Outbox, Time};
 use reshuffle_wire::{
     access::Role,
@@ -44,6 +44,8 @@ pub struct HeadLink {
     has_begun: bool,
     has_finished: bool,
     has_shown_drops_to: Option<LaunchId>,
+    has_read_the_store: bool,
+    edition: Option<Edition>,
     /// The latest, until it is sent.
     pace: Option<StorePace>,
     new_reports: Receiver<ToHead>,
@@ -81,6 +83,8 @@ impl HeadLink {
             has_begun: false,
             has_finished: false,
             has_shown_drops_to: None,
+            has_read_the_store: false,
+            edition: None,
             pace: None,
             new_reports,
             pass_on,
@@ -140,8 +144,14 @@ impl Machine for HeadLink {
         self.deadline = now + SILENT_AFTER;
         match &news {
             FromHead::Start(start) => {
-                (self.launch, self.needs_the_head) = (Some(start.launch), start.needs_the_head)
+                (self.launch, self.needs_the_head) = (Some(start.launch), start.needs_the_head);
+                (self.has_read_the_store, self.edition) = (false, None);
             }
+            // A new head is to deal as this one has.
+            FromHead::Prepare(it) if it.is_dismissed => {
+                (self.arrival.share, self.arrival.share_port) = (None, None)
+            }
+            FromHead::Prepare(it) if it.is_dealt => self.arrival.share = it.share,
             FromHead::Spare(vigil) => {
                 self.arrival.waited_for = vigil.launch.or(self.arrival.waited_for);
                 self.arrival.last_heads_command = Some(vigil.command.clone());
@@ -182,6 +192,13 @@ impl Machine for HeadLink {
                     self.pace = Some(pace);
                     continue;
                 }
+                Ok(ToHead::HasReadTheStore) => (self.has_read_the_store, self.heartbeat_at) = (true, now),
+                Ok(ToHead::Edition(edition)) => {
+                    if self.edition.replace(edition) != Some(edition) {
+                        self.heartbeat_at = now;
+                    }
+                    continue;
+                }
                 Ok(ToHead::Finished) => {
                     self.has_finished = true;
                     continue;
@@ -216,6 +233,12 @@ impl Machine for HeadLink {
             }
             if let Some(launch) = self.has_shown_drops_to {
                 out.send(link, &ToHead::HasShownDrops(launch));
+            }
+            if self.has_read_the_store {
+                out.send(link, &ToHead::HasReadTheStore);
+            }
+            if let Some(edition) = self.edition {
+                out.send(link, &ToHead::Edition(edition));
             }
             if let Some(pace) = self.pace.take() {
                 out.send(link, &ToHead::Pace(pace));

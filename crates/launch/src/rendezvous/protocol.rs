@@ -9,7 +9,7 @@ use std::{
 };
 
 use reshuffle_agreement::{BallotNumber, FolderMark, Voters};
-use reshuffle_corpus::{StorePace, StoreRequest};
+use reshuffle_corpus::{Edition, StorePace, StoreRequest};
 pub use reshuffle_master::identity::{Job, Origin};
 use reshuffle_plan::{DiskLimit, Epoch, Membership};
 use reshuffle_wire::{
@@ -51,6 +51,10 @@ pub enum ToHead {
     /// How fast the store serves this machine while it indexes. Only for a head that [takes
     /// progress](Preparation::takes_progress).
     Pace(StorePace),
+    /// A later [probe](Arrival::reads_the_store) has passed.
+    HasReadTheStore,
+    /// From the first sender's machine: the manifest that it has settled on, and offers. It may still be staging its share.
+    Edition(Edition),
     /// Answers [`FromHead::Show`].
     Parcel(Parcel),
 }
@@ -101,8 +105,8 @@ pub enum FromHead {
     /// The launch has no place for this machine, whose record may have drops that no other has. It is to show them to
     /// these masters before it waits. Answered by [`ToHead::HasShownDrops`].
     ShowDrops(LaunchId, Vec<SocketAddr>),
-    /// All machines have come. Answered by [`Stage::Prepared`] from those that read the corpus, and else by
-    /// [`Stage::Ready`].
+    /// All machines have come. Answered by [`Stage::Prepared`] from those that [judge the corpus](Settings::judges), by
+    /// [`Stage::Holds`] from other senders, and else by [`Stage::Ready`].
     Prepare(Preparation),
     Start(Box<Start>),
     /// The machines that have a master, and act as the operator, get all of it. The others get only its losses.
@@ -135,7 +139,7 @@ pub struct Vigil {
 pub struct Preparation {
     pub roles: Roles,
     pub earlier_jobs: Vec<EarlierJob>,
-    /// For a machine that reads the corpus: the latest record that the machines have of each run of those jobs.
+    /// For a machine that judges the corpus: the latest record that the machines have of each run of those jobs.
     pub records: Vec<ParcelId>,
     /// How many have come, and a number that stands for which. The job follows from what they remember.
     pub machines: usize,
@@ -144,7 +148,9 @@ pub struct Preparation {
     pub disks: Vec<DiskLimit>,
     /// Likewise: the launches that they answer for.
     pub known_launches: BTreeSet<LaunchId>,
-    /// For a machine that reads the corpus: all that the machines have in [`LastLaunch::given_up`].
+    /// For a machine that judges the corpus: where machines answer that have kept their jobs' manifests.
+    pub manifests_at: Vec<SocketAddr>,
+    /// Likewise: all that the machines have in [`LastLaunch::given_up`].
     pub given_up: BTreeSet<LaunchId>,
     /// Another machine has kept the job's manifests, so this one may answer with [`Stage::LacksManifest`].
     pub has_a_stand_in: bool,
@@ -154,7 +160,7 @@ pub struct Preparation {
     pub last_may_go_on: bool,
     /// The machines have found different corpora. A file may have come between their listings.
     pub lists_again: bool,
-    /// For a machine that reads the corpus: a host in [`Stage::WaitsForTheStore`].
+    /// For a machine that judges the corpus: a host in [`Stage::WaitsForTheStore`].
     pub waits_for_the_store: Option<(String, StoreRequest)>,
     /// As in [`Start`].
     pub senders: Vec<SocketAddr>,
@@ -163,6 +169,14 @@ pub struct Preparation {
     pub takes_progress: bool,
     /// The machine is to read nothing yet, and to answer with [`Stage::Surveyed`].
     pub surveys: bool,
+    /// A machine that could not read the store is to try again at once.
+    pub probes: bool,
+    /// The shares are dealt, so it need try no more.
+    pub is_dealt: bool,
+    /// For an automatic sender: the first sender's manifest, once that has settled on one.
+    pub edition: Option<Edition>,
+    /// The machine has lost its automatic sender for this launch, and is to delete its copies. Nothing else says so.
+    pub is_dismissed: bool,
     /// The machine gets no automatic sender for want of room.
     pub lacks_room: bool,
 }
@@ -200,9 +214,11 @@ pub struct Arrival {
     pub vote: Option<Vote>,
     pub released: Option<Released>,
     pub rivals: Vec<Rival>,
-    /// Where it answers other senders, if it may become one of several.
+    /// Where it answers for a share of the corpus, and passes manifests on.
     pub share_port: Option<u16>,
-    /// The machine has just read from the corpus's store, and so may run an automatic sender.
+    /// The share that a head has last given this very `run`.
+    pub share: Option<Share>,
+    /// The machine has just read from the corpus's store, and so may take a share that it has not held.
     #[serde(default)]
     pub reads_the_store: bool,
     /// The machine's room for a share, under `--senders auto`.
@@ -304,6 +320,11 @@ impl Settings {
         Roles(roles.0.iter().copied().filter(is_needed).collect())
     }
 
+    /// Whether a machine with these roles lists the corpus, and works out the job for itself.
+    pub fn judges(&self, roles: &Roles) -> bool {
+        self.needed_of(roles).reads_the_corpus()
+    }
+
     pub fn has_an_automatic_sender(&self, roles: &Roles) -> bool {
         roles.number_of(NodeKind::Sender).is_some_and(|number| number >= self.senders)
     }
@@ -373,6 +394,8 @@ pub enum Stage {
     Indexing(Indexing),
     /// The machine has sized the senders' shares, or has failed to.
     Surveyed(Option<Box<Survey>>),
+    /// The machine of an automatic sender has this manifest, and has staged this share.
+    Holds(Edition, Share),
     /// The machine cannot do an automatic sender's part, and is to be given no such sender.
     Withdrawn,
     /// The machine's indexing waits out what looks like an outage.
@@ -430,6 +453,9 @@ pub struct Start {
     pub senders: Vec<SocketAddr>,
     /// The machine's own among those.
     pub share: Option<Share>,
+    /// For a machine that has come late: where machines answer that have the job's manifest.
+    #[serde(default)]
+    pub manifests_at: Vec<SocketAddr>,
     /// The workers of the masters' machines.
     #[serde(default)]
     pub beside_masters: Vec<String>,

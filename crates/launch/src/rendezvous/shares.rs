@@ -1,63 +1,79 @@
-//! Which share of the corpus each sender holds. A machine keeps the one that it had, whatever its rank is now, since its
-//! staging folder has the copies.
+//! Which share of the corpus each sender holds. Files are dealt by the number of shares, so that number stays, and a
+//! machine keeps the share that it had, whatever its rank is now, since its staging folder has the copies.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{cmp::Reverse, net::SocketAddr};
 
-use super::protocol::{Arrival, NodeKind, Roles, Settings};
-use crate::last_launch::Share;
+use reshuffle_wire::control::LaunchId;
 
+use super::{
+    assignment,
+    protocol::{Arrival, NodeKind, Roles, Share},
+};
+
+/// A share that a machine has held. Of two claims, the greater is the later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Claim {
+    launch: LaunchId,
+    /// The machine had the share in that launch, and did not just remember it.
+    was_held: bool,
+    pub share: Share,
+}
+
+impl Claim {
+    /// What an earlier head has given this very `run`, or else what its folder says.
+    pub fn of(machine: &Arrival) -> Option<Self> {
+        let given = machine.share.map(|share| Self { launch: LaunchId(u64::MAX), was_held: true, share });
+        let noted = || {
+            let last = machine.resumed()?;
+            Some(Self { launch: last.id, was_held: !last.came_late, share: last.share? })
+        };
+        given.or_else(noted).filter(|it| it.share.number < it.share.of && it.share.of <= u8::MAX.into())
+    }
+}
+
+/// For each of so many shares, the place of its last holder, if that is among these `places` of the `machines`.
+pub fn last_holders(machines: &[&Arrival], places: &[usize], count: usize) -> Vec<Option<usize>> {
+    let mut claims = Vec::from_iter(places.iter().filter_map(|&at| Some((Claim::of(machines[at])?, at))));
+    claims.sort_by_key(|&(claim, _)| Reverse(claim));
+    let mut held = vec![None; count];
+    for (claim, at) in claims.into_iter().filter(|(it, _)| it.share.of == count) {
+        held[claim.share.number].get_or_insert(at);
+    }
+    held
+}
+
+#[derive(Default)]
 pub struct Shares {
-    /// Where each share's sender answers the others. A share that has none has port 0.
-    pub holders: Vec<SocketAddr>,
-    /// By the senders' numbers.
-    numbers: BTreeMap<usize, usize>,
+    /// Where each share's sender answers the others. A share that has none has port 0. Empty if there is only one.
+    pub addresses: Vec<SocketAddr>,
+    /// The places of the holders among the machines.
+    held: Vec<Option<usize>>,
 }
 
 impl Shares {
-    /// `senders` go by their numbers, and `roles` has one entry for each of the `machines`.
-    pub fn deal(
-        settings: &Settings,
-        machines: &[&Arrival],
-        roles: &[Roles],
-        senders: Vec<SocketAddr>,
-    ) -> Self {
-        let mut had = BTreeMap::new();
-        for (machine, roles) in machines.iter().zip(roles) {
-            let number = roles.number_of(NodeKind::Sender).filter(|&it| it < senders.len());
-            let last = machine.last.as_ref().filter(|_| machine.answers_for_last);
-            had.extend(number.map(|number| (number, last.and_then(|it| Some((it.id, it.share?))))));
-        }
-        // Files are dealt by the count of shares. Automatic senders keep that, so that only a missing machine's files move.
-        let count = had.values().flatten().max_by_key(|(launch, _)| *launch).map(|(_, share)| share.of);
-        let may_stay = |&count: &usize| {
-            count == senders.len()
-                || settings.automatic_senders > 0 && (had.len()..=usize::from(u8::MAX)).contains(&count)
+    /// Empty unless there are several, and each holder has a port.
+    pub fn new(machines: &[&Arrival], held: Vec<Option<usize>>) -> Self {
+        let hosts = assignment::addresses(machines);
+        let address_of = |holder: &Option<usize>| match *holder {
+            Some(at) => Some(SocketAddr::new(hosts[at], machines[at].share_port?)),
+            None => Some(SocketAddr::new(hosts[0], 0)),
         };
-        let Some(count) = count.filter(may_stay) else {
-            return Self {
-                numbers: had.into_keys().map(|number| (number, number)).collect(),
-                holders: senders,
-            };
-        };
-        let mut held = vec![None; count];
-        for (&number, had) in &had {
-            if let Some(place) = had.filter(|it| it.1.of == count).and_then(|it| held.get_mut(it.1.number)) {
-                place.get_or_insert(number);
-            }
-        }
-        let mut others =
-            Vec::from_iter(had.into_keys().filter(|&number| !held.contains(&Some(number)))).into_iter();
-        held.iter_mut().filter(|it| it.is_none()).for_each(|it| *it = others.next());
-        let nobody = SocketAddr::new(senders[0].ip(), 0);
-        Self {
-            holders: held.iter().map(|it| it.map_or(nobody, |number| senders[number])).collect(),
-            numbers: held.iter().enumerate().filter_map(|(share, it)| Some(((*it)?, share))).collect(),
-        }
+        let addresses = held.iter().map(address_of).collect::<Option<Vec<_>>>().filter(|it| it.len() > 1);
+        addresses.map(|addresses| Self { addresses, held }).unwrap_or_default()
     }
 
-    /// That of the machine with these roles.
-    pub fn of(&self, roles: &Roles) -> Option<Share> {
-        let number = *self.numbers.get(&roles.number_of(NodeKind::Sender)?)?;
-        Some(Share { number, of: self.holders.len() })
+    /// One for each of the senders that the user has asked for.
+    pub fn of_named_senders(machines: &[&Arrival], roles: &[Roles]) -> Self {
+        let mut senders = Vec::from_iter((0..roles.len()).filter(|&at| roles[at].has(NodeKind::Sender)));
+        senders.sort_by_key(|&at| roles[at].number_of(NodeKind::Sender));
+        let mut held = last_holders(machines, &senders, senders.len());
+        senders.retain(|&at| !held.contains(&Some(at)));
+        held.iter_mut().filter(|it| it.is_none()).zip(senders).for_each(|(share, at)| *share = Some(at));
+        Self::new(machines, held)
+    }
+
+    /// That of the machine at this place.
+    pub fn of(&self, at: usize) -> Option<Share> {
+        Some(Share { number: self.held.iter().position(|&it| it == Some(at))?, of: self.held.len() })
     }
 }

@@ -1,5 +1,6 @@
 //! The head, with the test playing the machines. `tests/test_launch.py` has real ones.
 
+use reshuffle_corpus::Edition;
 use reshuffle_node::{Action, LinkId, Machine, Outbox, Time};
 use reshuffle_plan::{JobId, JobSpec, Membership, SchemeKind, SizeProfile};
 use reshuffle_wire::{
@@ -12,12 +13,15 @@ use reshuffle_wire::{
 };
 
 use super::{
+    fit::tests::survey,
     parcel::HeldRecord,
     protocol::{
-        Arrival, FromHead, Job, LastLaunch, NodeKind, Outsiders, Settings, Stage, Start, ToHead, Vigil, Vote,
+        Arrival, FromHead, Job, LastLaunch, NodeKind, Outsiders, Preparation, Settings, Share, Stage, Start,
+        ToHead, Vigil, Vote,
     },
     *,
 };
+use crate::survey::Survey;
 
 pub const JOB: Job = Job { id: JobId([1; 16]), scheme: SchemeKind::Ring };
 const SPARE: FromHead = FromHead::Spare(Vigil { launch: None, command: Vec::new() });
@@ -33,6 +37,7 @@ pub fn arrival(number: u64, machines: &str) -> Arrival {
         has_manifest: false,
         incarnation: number,
         share_port: None,
+        share: None,
         reads_the_store: false,
         room: Default::default(),
         waited_for: None,
@@ -63,6 +68,10 @@ pub fn arrival(number: u64, machines: &str) -> Arrival {
         released: None,
         rivals: Vec::new(),
     }
+}
+
+pub fn edition(number: u8) -> Edition {
+    Edition::any([number; 32])
 }
 
 pub fn small_record() -> JobRecord {
@@ -511,16 +520,44 @@ fn a_machine_may_bring_a_long_record_under_credentials() {
 
 /// Machines 0 to 3 under `--senders auto`. Machine 3 cannot read the store.
 fn with_automatic_senders() -> Meeting {
+    with_senders(survey(0, 0, 2), |it| it.reads_the_store = it.incarnation != 3)
+}
+
+fn with_senders(survey: Survey, change: impl Fn(&mut Arrival)) -> Meeting {
     let able = |number| {
-        let mut machine =
-            Arrival { share_port: Some(9000), reads_the_store: number != 3, ..arrival(number, "2:4") };
+        let mut machine = Arrival { share_port: Some(9000), reads_the_store: true, ..arrival(number, "2:4") };
         machine.settings.automatic_senders = 3;
+        change(&mut machine);
         machine
     };
     let mut meeting = Meeting::headed_by("2:4", &able(0));
     (0..4).for_each(|machine| meeting.say(machine, &ToHead::Arrive(able(machine).into(), None)));
-    meeting.say(0, &ToHead::Report(Stage::Surveyed(Some(super::fit::tests::survey(0, 0, 2).into()))));
+    meeting.say(0, &ToHead::Report(Stage::Surveyed(Some(survey.into()))));
     meeting
+}
+
+impl Meeting {
+    fn preparation_of(&self, machine: u64) -> Preparation {
+        let last = self
+            .words_to(machine)
+            .filter_map(|it| if let FromHead::Prepare(it) = it { Some(it) } else { None });
+        last.last().expect("it is to prepare")
+    }
+
+    /// A second in which these of machines 0 to 3 do as they are told.
+    fn obey(&mut self, machines: &[u64]) {
+        self.say(0, &ToHead::Edition(edition(1)));
+        for &machine in machines {
+            let told = self.preparation_of(machine);
+            let held = told.edition.zip(told.share).map(|(edition, share)| Stage::Holds(edition, share));
+            self.say(machine, &ToHead::Report(held.unwrap_or(prepared(3))));
+        }
+        self.pass(1, &[], &Stage::Waiting);
+    }
+
+    fn shares(&self) -> [Option<(usize, usize)>; 4] {
+        [0, 1, 2, 3].map(|machine| self.preparation_of(machine).share.map(|it| (it.number, it.of)))
+    }
 }
 
 fn senders_of(meeting: &Meeting) -> [Option<usize>; 4] {
@@ -535,43 +572,80 @@ fn senders_of(meeting: &Meeting) -> [Option<usize>; 4] {
 fn an_automatic_sender_is_awaited_while_it_gets_on_and_keeps_its_number_when_it_is_dropped() {
     let progress = |bytes| Stage::Indexing(Indexing { bytes, ..Indexing::default() });
     let mut meeting = with_automatic_senders();
-    meeting.pass(1, &[0, 1, 2, 3], &Stage::Waiting);
-    assert_eq!(senders_of(&meeting), [Some(0), None, None, None], "the master's machine indexes first");
     meeting.pass(600, &[0, 1, 2, 3], &progress(0));
     assert_eq!(senders_of(&meeting), [Some(0), Some(1), Some(2), None]);
     for second in 0..400 {
         meeting.say(1, &ToHead::Report(progress(second.min(300))));
-        meeting.pass(1, &[0, 2, 3], &prepared(3));
+        meeting.obey(&[0, 2, 3]);
         assert_eq!(senders_of(&meeting)[1].is_some(), second < 359, "at {second}");
     }
     meeting.say(1, &ToHead::Report(Stage::Ready));
-    meeting.pass(2, &[0, 2, 3], &prepared(3));
+    (0..2).for_each(|_| meeting.obey(&[0, 2, 3]));
     let ports = Vec::from_iter(meeting.start_of(2).unwrap().senders.iter().map(|it| it.port()));
     assert_eq!((senders_of(&meeting), ports), ([Some(0), None, Some(2), None], vec![9000, 0, 9000]));
 }
 
 #[test]
-fn an_automatic_sender_that_finds_another_corpus_twice_is_dropped() {
+fn the_launch_begins_only_once_each_automatic_sender_has_the_first_ones_manifest() {
     let mut meeting = with_automatic_senders();
-    for round in [6, 8] {
-        for (machine, id) in [(0, 1), (1, 2), (2, 1), (3, 1)] {
-            let mut stage = prepared(3);
-            if let Stage::Prepared { job, round: theirs, .. } = &mut stage {
-                (job.id, *theirs) = (JobId([id; 16]), round);
-            }
-            meeting.say(machine, &ToHead::Report(stage));
-        }
-        meeting.pass(2, &[], &Stage::Waiting);
+    meeting.pass(1, &[0, 1, 2, 3], &Stage::Waiting);
+    assert_eq!(meeting.preparation_of(1).edition, None);
+    for _ in 0..5 {
+        meeting.say(1, &ToHead::Report(Stage::Holds(edition(2), Share { number: 1, of: 3 })));
+        meeting.obey(&[0, 2, 3]);
     }
+    assert_eq!((meeting.start_of(0), meeting.preparation_of(1).edition), (None, Some(edition(1))));
+    (0..2).for_each(|_| meeting.obey(&[0, 1, 2, 3]));
     assert!(meeting.start_of(0).is_some());
-    assert_eq!(senders_of(&meeting), [Some(0), None, Some(2), None]);
+    assert_eq!(senders_of(&meeting), [Some(0), Some(1), Some(2), None]);
+}
+
+#[test]
+fn a_dismissed_senders_share_goes_to_an_able_machine_if_that_has_room() {
+    for (room, share) in [(40, Some((1, 3))), (39, None)] {
+        let mut meeting = with_senders(survey(120, 0, 4), |it| {
+            it.reads_the_store = it.incarnation != 3;
+            it.room.bytes = if it.incarnation == 3 { room } else { 200 };
+        });
+        meeting.pass(1, &[0, 1, 2, 3], &Stage::Waiting);
+        meeting.say(3, &ToHead::HasReadTheStore);
+        meeting.say(1, &ToHead::Report(Stage::Withdrawn));
+        meeting.pass(2, &[0, 2, 3], &Stage::Waiting);
+        assert_eq!(meeting.shares(), [Some((0, 3)), None, Some((2, 3)), share]);
+        assert_eq!([1, 2].map(|it| meeting.preparation_of(it).is_dismissed), [true, false]);
+    }
+}
+
+#[test]
+fn a_last_holder_needs_no_probe_and_loses_its_share_only_if_its_copies_cannot_fit() {
+    for (room, shares) in [(40, [Some((1, 3)), None]), (39, [None, Some((1, 3))])] {
+        let mut meeting = with_senders(survey(120, 0, 4), |it| {
+            let number = it.incarnation;
+            let share = (number < 3).then(|| Share { number: [2, 0, 1][number as usize], of: 3 });
+            it.last = after(number, 1, Vec::new()).last.map(|last| LastLaunch { share, ..last });
+            (it.reads_the_store, it.room.bytes) = (number % 3 == 0, if number == 2 { room } else { 200 });
+        });
+        meeting.pass(1, &[0, 1, 2, 3], &Stage::Waiting);
+        assert_eq!(meeting.shares(), [Some((2, 3)), Some((0, 3)), shares[0], shares[1]]);
+    }
+}
+
+#[test]
+fn probes_are_made_again_if_the_store_has_failed_the_first_sender_too() {
+    let mut meeting = with_senders(survey(0, 0, 2), |it| it.reads_the_store = false);
+    meeting.pass(2, &[0, 1, 2, 3], &Stage::Waiting);
+    assert!(meeting.preparation_of(1).probes);
+    [1, 3].into_iter().for_each(|machine| meeting.say(machine, &ToHead::HasReadTheStore));
+    meeting.pass(4, &[0, 1, 2, 3], &Stage::Waiting);
+    assert_eq!(meeting.shares(), [Some((0, 3)), Some((1, 3)), None, Some((2, 3))]);
 }
 
 #[test]
 fn an_error_or_a_failed_command_beside_an_automatic_sender_ends_only_its_machine() {
     for ending in [Stage::Broken("no disk".into()), Stage::Failed] {
         let mut meeting = with_automatic_senders();
-        meeting.pass(2, &[0, 1, 2, 3], &prepared(3));
+        meeting.pass(1, &[0, 1, 2, 3], &Stage::Waiting);
+        (0..2).for_each(|_| meeting.obey(&[0, 1, 2, 3]));
         meeting.pass(1, &[0, 1, 2, 3], &Stage::Running);
         meeting.say(1, &ToHead::Report(ending));
         meeting.pass(2, &[0, 2, 3], &Stage::Running);

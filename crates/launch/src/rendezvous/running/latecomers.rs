@@ -13,7 +13,7 @@ use reshuffle_wire::control::JoiningId;
 
 use super::{Participant, Running};
 use crate::rendezvous::{
-    PLACE_WAS_TAKEN, SILENT_AFTER, assignment,
+    MANIFEST_KEEPERS, PLACE_WAS_TAKEN, SILENT_AFTER, assignment,
     caller::Caller,
     protocol::{Arrival, FromHead, LastLaunch, NodeKind, Outsiders, Roles, Stage, Start, Vigil},
 };
@@ -97,12 +97,22 @@ impl Running {
 
     /// The masters' addresses, as a machine that has come late reaches them.
     fn masters_for(&self, arrival: &Arrival) -> Vec<SocketAddr> {
-        let (Start { address: own, masters, .. }, (_, head)) =
-            (&self.head().start, self.addresses_of(arrival));
-        masters
-            .iter()
-            .map(|it| if it.ip() == *own { SocketAddr::new(head, it.port()) } else { *it })
-            .collect()
+        self.head().start.masters.iter().map(|&it| self.as_reached_by(arrival, it)).collect()
+    }
+
+    fn as_reached_by(&self, arrival: &Arrival, address: SocketAddr) -> SocketAddr {
+        match address.ip() == self.head().start.address {
+            true => SocketAddr::new(self.addresses_of(arrival).1, address.port()),
+            false => address,
+        }
+    }
+
+    /// A machine that reads the corpus offers the manifest at its share's port, from its sender or from its `run`.
+    fn manifests_for(&self, now: Time, arrival: &Arrival) -> Vec<SocketAddr> {
+        let keepers =
+            self.machines.values().filter(|it| it.start.roles.reads_the_corpus() && !it.is_absent(now));
+        let addresses = keepers.filter_map(|it| Some(SocketAddr::new(it.start.address, it.share_port?)));
+        addresses.take(MANIFEST_KEEPERS).map(|it| self.as_reached_by(arrival, it)).collect()
     }
 
     /// A latecomer's own address, and the head's. A machine that has both families follows a launch that runs over IPv6.
@@ -301,6 +311,7 @@ impl Running {
         };
         self.settle_addresses(arrival, &mut start);
         start.roles = self.vacant_roles(arrival, &start);
+        start.manifests_at = self.manifests_for(now, arrival);
         self.machines.insert(arrival.incarnation, Participant::new(now, arrival, start));
         Ok(())
     }
@@ -330,7 +341,7 @@ impl Running {
         let number = start.beside_masters.iter().position(|name| *name == start.worker);
         let master =
             number.filter(|&it| start.masters[it].ip() == start.address).map(|it| (NodeKind::Master, it));
-        // It gets no automatic sender, for which it would have to index all of the corpus while the others wait.
+        // It gets no automatic sender, since the others know only the ports that the shares had at the start.
         let others = [(NodeKind::Sender, self.settings.senders), (NodeKind::Relay, self.settings.relays)]
             .map(|(kind, count)| (0..count).map(|number| (kind, number)).find(is_vacant));
         let roles = master.filter(is_vacant).into_iter().chain(others.into_iter().flatten());

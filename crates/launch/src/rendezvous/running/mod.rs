@@ -76,6 +76,7 @@ pub struct Participant {
     host: String,
     rank: Option<u32>,
     command: Vec<u64>,
+    share_port: Option<u16>,
     /// The machine does not know the head as loopback, so the head's address is no guess.
     knows_the_head: bool,
     start: Start,
@@ -104,6 +105,7 @@ impl Participant {
             host: arrival.host.clone(),
             rank: arrival.rank,
             command: arrival.command.clone(),
+            share_port: arrival.share_port,
             knows_the_head: !arrival.head_address.is_loopback(),
             start,
             has_nodes: false,
@@ -263,6 +265,7 @@ impl Running {
                 | Stage::Ready
                 | Stage::LacksManifest
                 | Stage::Indexing(_)
+                | Stage::Holds(..)
                 | Stage::Withdrawn
                 | Stage::WaitsForTheStore(_)
                 | Stage::Prepared { .. }

@@ -11,14 +11,16 @@ use reshuffle_wire::control::LaunchId;
 
 use crate::rendezvous::{
     SILENT_AFTER,
+    fit::tests::survey,
     head_link::HeadLink,
     parcel::{Parcel, ParcelId},
-    protocol::{Arrival, FromHead, LastLaunch, NodeKind, Stage, Start, ToHead},
-    tests::JOB,
+    protocol::{Arrival, FromHead, LastLaunch, NodeKind, Preparation, Share, Stage, Start, ToHead},
+    tests::{JOB, edition as edition_of},
 };
 
 /// As in `session`.
 const LEAVES_AFTER_A_FAILURE: Duration = Duration::from_secs(3);
+const INDEXES_FOR: Duration = Duration::from_secs(3);
 /// Stands for `--launch-timeout`, and outlasts every cut.
 const GIVES_UP_AFTER: Duration = Duration::from_secs(70);
 
@@ -55,6 +57,13 @@ pub struct Run {
     /// The records that it has, or was sent.
     pub records: Vec<ParcelId>,
     pub last_roll: Option<FromHead>,
+    /// The share in its folder's note, and the ones that heads have dealt it since.
+    pub noted_share: Option<(LaunchId, Share)>,
+    pub shares: Vec<(Option<u64>, Option<Share>)>,
+    /// Its probe has passed. Half of those that fail do so again.
+    pub reads_the_store: bool,
+    /// When its indexing ends, and what it then reports.
+    prepared: Option<(Time, Stage)>,
     pub link: HeadLink,
     pub out: Outbox,
     reports: Sender<ToHead>,
@@ -103,22 +112,15 @@ impl Host {
                 }
                 FromHead::Record(parcel) => run.records.push(parcel.id()),
                 FromHead::Roll(_) => run.last_roll = Some(word.clone()),
-                FromHead::Prepare(it) if !it.roles.reads_the_corpus() => run.report(Stage::Ready),
-                FromHead::Prepare(it) => run.report(Stage::Prepared {
-                    job: JOB,
-                    master_port: Some(7400),
-                    round: it.round,
-                    recorded: None,
-                    predecessor: None,
-                    recipe: None,
-                    given_up: Vec::new(),
-                    survey: None,
-                }),
+                FromHead::Prepare(it) => run.prepare(now, it),
                 FromHead::Start(start) => {
                     let bare =
                         LastLaunch::new(start.launch, JOB, start.worker.clone(), start.members.clone());
-                    self.last =
-                        Some(LastLaunch { follows: start.follows.clone(), joining: start.joining, ..bare });
+                    let share = start.share.or(run.noted_share.map(|it| it.1).filter(|_| start.is_late()));
+                    let (follows, joining, came_late) =
+                        (start.follows.clone(), start.joining, start.is_late());
+                    self.last = Some(LastLaunch { follows, joining, came_late, share, ..bare });
+                    run.prepared = None;
                     let (has_master, has_sender) =
                         (start.roles.has(NodeKind::Master), start.roles.has(NodeKind::Sender));
                     run.report(Stage::Started { has_master, has_sender });
@@ -131,6 +133,10 @@ impl Host {
                 FromHead::Over | FromHead::StartOver | FromHead::Abort(_) => exit = Some(Exit::Failure),
                 _ => {}
             }
+        }
+        if let Some((_, stage)) = run.prepared.take_if(|(at, _)| now >= *at) {
+            run.tell(ToHead::Edition(edition_of(1)));
+            run.report(stage);
         }
         let silence = now - run.heard_at;
         let gives_up = run.start.as_ref().is_some_and(|start| {
@@ -153,6 +159,10 @@ impl Run {
             changed_at: now,
             records: arrival.record.iter().map(|it| it.parcel).collect(),
             last_roll: None,
+            noted_share: arrival.last.as_ref().and_then(|it| Some((it.id, it.share?))),
+            shares: Vec::new(),
+            reads_the_store: arrival.reads_the_store,
+            prepared: None,
             link: HeadLink::new(([127, 0, 0, 1], 7399).into(), arrival, record, new_reports, pass_on),
             out: Outbox::default(),
             reports,
@@ -160,6 +170,38 @@ impl Run {
             heard_at: now,
             was_refused_at: Time::ZERO,
         }
+    }
+
+    fn prepare(&mut self, now: Time, told: &Preparation) {
+        if told.probes && !self.reads_the_store && self.incarnation.is_multiple_of(2) {
+            self.reads_the_store = true;
+            self.tell(ToHead::HasReadTheStore);
+        }
+        let prepared = Stage::Prepared {
+            job: JOB,
+            master_port: Some(7400),
+            round: told.round,
+            recorded: None,
+            predecessor: None,
+            recipe: None,
+            given_up: Vec::new(),
+            survey: None,
+        };
+        let judges = told.roles.has(NodeKind::Master) || told.roles.has_first_sender();
+        self.prepared = None;
+        let stage = match told.edition.zip(told.share) {
+            _ if !told.roles.reads_the_corpus() => Stage::Ready,
+            _ if told.surveys => Stage::Surveyed(Some(survey(0, 0, 1).into())),
+            Some((edition, share)) => Stage::Holds(edition, share),
+            // Senders that share a corpus take long enough over it for faults to come meanwhile.
+            None if judges && !told.senders.is_empty() => {
+                self.prepared = Some((now + INDEXES_FOR, prepared));
+                Stage::Waiting
+            }
+            None if judges => prepared,
+            None => Stage::Waiting,
+        };
+        self.report(stage);
     }
 
     pub fn tell(&self, message: ToHead) {

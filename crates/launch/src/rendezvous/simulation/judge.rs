@@ -10,6 +10,7 @@ use reshuffle_node::Time;
 use super::{
     World,
     host::{Command, Host},
+    shares::Seats,
 };
 use crate::rendezvous::{
     ANOTHER_LAUNCH, PLACE_WAS_TAKEN,
@@ -25,6 +26,7 @@ const STARTED_TOGETHER: Duration = Duration::from_secs(4);
 pub struct Judge {
     /// Each head's, with a worker's name and its count of handovers.
     seats: BTreeSet<(u64, String, u32)>,
+    pub seats_of_senders: Seats,
     /// The heads that have called their launches clean.
     clean: BTreeSet<u64>,
     /// How often each kind of event has happened, to show that the draws reach it.
@@ -45,11 +47,18 @@ impl World {
         match word {
             FromHead::Start(start) => {
                 self.judge_seat(at, start)?;
-                if start.is_late() { Ok(()) } else { self.judge_choice(at, start, before) }
+                if start.is_late() {
+                    return Ok(());
+                }
+                self.judge_shares(at, start)?;
+                self.judge_choice(at, start, before)
             }
-            FromHead::Prepare(it) => check(it.records.iter().all(|id| run.records.contains(id)), || {
-                format!("machine {at} lacks a record")
-            }),
+            FromHead::Prepare(it) => {
+                check(it.records.iter().all(|id| run.records.contains(id)), || {
+                    format!("machine {at} lacks a record")
+                })?;
+                self.judge_preparation(at, it)
+            }
             // A launch may end before a machine is told its part.
             FromHead::Roll(roll) => {
                 run.start.as_ref().map(|it| it.head).map_or(Ok(()), |head| self.judge_roll(head, roll))

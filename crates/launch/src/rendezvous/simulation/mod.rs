@@ -9,6 +9,7 @@ mod judge;
 mod network;
 mod real_links;
 mod scale;
+mod shares;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -30,6 +31,8 @@ use super::{
 };
 
 const TICK: Duration = Duration::from_millis(100);
+/// Fewer than some launches have machines.
+const MOST_SENDERS: usize = 5;
 const LAST_CALL: Duration = Duration::from_secs(30);
 const PATIENCE: Patience =
     Patience { after_success: Duration::from_secs(60), for_a_node: Duration::from_secs(60) };
@@ -71,6 +74,8 @@ struct World {
     /// How the commands of each head's launch end, once one has ended so that the others must.
     endings: BTreeMap<u64, Command>,
     has_scheduler: bool,
+    has_automatic_senders: bool,
+    last_fault_at: Time,
     /// The job's, and the copy that each launch leaves in the folders.
     record: JobRecord,
     copies: BTreeMap<LaunchId, (HeldRecord, Parcel)>,
@@ -102,6 +107,8 @@ impl World {
             judge,
             endings,
             has_scheduler: true,
+            has_automatic_senders: false,
+            last_fault_at: Time::ZERO,
             record: small_record(),
             copies: BTreeMap::new(),
         }
@@ -144,6 +151,10 @@ impl World {
             ..arrival(at as u64, &count)
         };
         arrival.settings.masters = self.masters;
+        if self.has_automatic_senders {
+            arrival.settings.automatic_senders = self.most.min(MOST_SENDERS) - 1;
+            (arrival.share_port, arrival.reads_the_store) = (Some(9000), !self.dice.one_in(4));
+        }
         if at == 0 {
             let head = Head::new(&arrival, LAST_CALL, "", PATIENCE);
             self.head = Some(HeadProcess { incarnation: arrival.incarnation, head, began_at: self.now });
@@ -164,6 +175,7 @@ impl World {
 
     fn inject_a_fault(&mut self) {
         let (now, hosts) = (self.now, self.in_service());
+        self.last_fault_at = now;
         let [at, other] = [(); 2].map(|()| hosts[self.dice.below(hosts.len())]);
         match self.dice.below(13) {
             0..3 => self.hosts[at].healed_at = self.hosts[at].healed_at.max(now + self.dice.up_to(50)),
@@ -338,9 +350,18 @@ impl World {
 
 /// Returns the most bytes a second that any seed's links carry.
 fn sweep(seeds: Range<u64>, sizes: Range<usize>, faults: usize) -> (u64, BTreeMap<&'static str, u64>) {
+    sweep_with(false, seeds, sizes, faults)
+}
+
+fn sweep_with(
+    has_automatic_senders: bool,
+    seeds: Range<u64>,
+    sizes: Range<usize>,
+    faults: usize,
+) -> (u64, BTreeMap<&'static str, u64>) {
     let (mut most_bytes, mut counts, mut failures) = (0, BTreeMap::new(), Vec::new());
     for seed in seeds {
-        let mut world = World::new(seed, sizes.clone());
+        let mut world = World { has_automatic_senders, ..World::new(seed, sizes.clone()) };
         match world.live(faults) {
             Ok(bytes) => most_bytes = most_bytes.max(bytes),
             Err(line) => failures.push(format!("seed {seed}, at {:?}: {line}", world.now)),
@@ -359,6 +380,12 @@ fn small_launches_keep_the_rules_under_faults() {
 }
 
 #[test]
+fn shares_last_and_their_holders_change() {
+    let (_, counts) = sweep_with(true, 0..300, 2..9, 12);
+    assert!(counts.len() == 9 && counts.values().all(|&count| count >= 10), "the draws miss an event");
+}
+
+#[test]
 fn a_thousand_machines_keep_them_too_and_their_links_stay_quiet() {
     let (bytes, _) = sweep(0..1, 1000..1001, 6);
     assert!(bytes < 200);
@@ -368,6 +395,8 @@ fn a_thousand_machines_keep_them_too_and_their_links_stay_quiet() {
 #[ignore = "takes minutes: make model"]
 fn many_more_launches_keep_them() {
     sweep(300..10_000, 2..7, 12);
+    sweep_with(true, 300..5000, 2..9, 12);
     sweep(0..100, 7..100, 30);
     sweep(1..6, 1000..1001, 20);
+    sweep_with(true, 0..2, 1000..1001, 10);
 }
