@@ -142,7 +142,8 @@ def test_machines_that_did_not_index_a_job_read_nothing_when_it_resumes(job, sen
     job.store.clear()
     job.launch("--job", "j", "--senders", "auto", hosts=hosts)
     job.train(1)
-    had_senders = HOSTS if senders == "auto" else "a"
+    # A replacement takes the vacant share.
+    had_senders = f"{HOSTS}x" if senders == "auto" else "a"
     assert ["sender" in it.nodes() for it in job.machines] == [host in had_senders for host in hosts]
     # The slice of a machine that was replaced is gone.
     assert job.store.bytes <= (0.3 * job.bytes if "x" in hosts else len(hosts))
@@ -404,5 +405,4 @@ def test_a_relaunch_whose_head_is_new_reads_only_the_lost_share_again(job):
         job.launch("--job", "j", "--senders", "auto", hosts=hosts)
         job.train(epoch)
         finish(job.machines)
-    with bug_shows():
-        assert job.store.bytes <= (1.05 + 1 / len(HOSTS)) * job.bytes
+    assert job.store.bytes <= (1.05 + 1 / len(HOSTS)) * job.bytes
