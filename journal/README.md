@@ -138,6 +138,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
 - [No greeting grows with the job](no-greeting-grows-with-the-job.md): what a thousand machines cost their head
+- [Shares last, and one machine asks](shares-last-and-one-machine-asks.md): how a launch deals its automatic senders
 - [What a launch cannot tell](what-a-launch-cannot-tell.md)
 - [What new machines and a cut-off worker cannot know](what-new-machines-cannot-know.md)
 - [A job's changes are united, and not outranked](changes-are-united.md)

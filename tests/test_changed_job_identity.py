@@ -5,6 +5,7 @@ import socket
 
 import pytest
 
+from cluster import status_at
 from launches import train
 from test_job_identity import LEAVING, NAMED, UNNAMED, refuse, run_and_drop, succeed
 from test_named_launch import epochs_in, go_on
@@ -82,7 +83,9 @@ def test_new_job_resumes_a_job_whose_corpus_has_moved_under_another_head(site, c
     (tmp_path / "corpus" / min(corpus)).unlink()
     (tmp_path / "corpus").rename(tmp_path / "moved")
     go_on(site, left, "ba", 2, *NAMED, "--new-job", "--corpus", "moved", XDG_CACHE_HOME=tmp_path / "empty")
-    assert epochs_in(tmp_path / "a") == [0, 1, 2]
+    # The new head has fetched the manifest, and has run the master.
+    assert status_at(tmp_path / "b")["run"] == status_at(tmp_path / "a")["run"]
+    assert epochs_in(tmp_path / "b")[-1] == 2
 
 
 def test_a_job_that_starts_over_has_all_its_masters(site, corpus, tmp_path):
@@ -93,7 +96,7 @@ def test_a_job_that_starts_over_has_all_its_masters(site, corpus, tmp_path):
     assert all("master" in machine.nodes() for machine in machines)
 
 
-def test_a_former_head_that_lacks_an_additions_manifest_leaves_the_corpus_to_another(site, corpus, tmp_path):
+def test_a_former_head_that_lacks_an_additions_manifest_fetches_it(site, corpus, tmp_path):
     go_on(site, corpus, "ab", 0, *NAMED)
     run_and_drop(site, corpus, "ba", *NAMED, add=True)
     (tmp_path / "corpus/added").unlink()
@@ -101,7 +104,7 @@ def test_a_former_head_that_lacks_an_additions_manifest_leaves_the_corpus_to_ano
     for machine in machines:
         machine.tell("hello")
         machine.answer()  # Commands begin once the launch has taken effect.
-    assert ["master" in machine.nodes() for machine in machines] == [False, True]
+    assert ["master" in machine.nodes() for machine in machines] == [True, False]
 
 
 def test_a_head_that_sets_a_trial_aside_keeps_the_manifest_that_both_share(site, corpus):

@@ -382,6 +382,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Launches
 
+- [Replaced machines never became senders](launches/replaced-machines-never-sent.md)
+- [Seven seconds of throttling cost a relaunch its senders](launches/throttling-cost-a-launch-its-senders.md)
+- [A restart of the head dismissed all senders](launches/a-new-head-dismissed-all-senders.md)
+- [Machines forgot their shares](launches/machines-forgot-their-shares.md)
+- [Every automatic sender listed the corpus](launches/every-sender-listed-the-corpus.md)
+- [A new head or master read the whole store for a manifest that others had](launches/a-manifest-was-made-again.md)
 - [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)

@@ -115,7 +115,12 @@ impl Launch {
         // Without one, each sender reads all of the corpus.
         let serve = |port| Some((port, sharing::serve(SocketAddr::new(ip, port), &corpus, &security).ok()?));
         let (port, server) = Signals::kept_from_threads(|| free_ports().next().and_then(serve)).unzip();
-        server.iter().for_each(|it| sharing::offer_kept(it, &self.folder.last_manifest()));
+        if let Some(server) = &server {
+            sharing::offer_kept(server, &self.folder.last_manifest());
+            if arrival.settings.most_senders() <= 1 {
+                server.offer_only_manifests();
+            }
+        }
         arrival.share_port = port;
         Ok(server)
     }

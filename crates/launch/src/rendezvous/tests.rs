@@ -518,6 +518,21 @@ fn a_machine_may_bring_a_long_record_under_credentials() {
     assert!(meeting.start_of(1).is_some());
 }
 
+#[test]
+fn a_head_that_can_get_no_manifest_leaves_the_corpus_to_a_machine_that_has_it() {
+    let mut meeting = Meeting::new("2");
+    meeting.arrive(0);
+    let last = after(1, 1, Vec::new()).last;
+    let keeper = Arrival { last, has_manifest: true, share_port: Some(9000), ..arrival(1, "2") };
+    meeting.say(1, &ToHead::Arrive(keeper.into(), None));
+    meeting.pass(1, &[0, 1], &Stage::Waiting);
+    let told = meeting.preparation_of(0);
+    assert!(told.roles.has_first_master() && told.has_a_stand_in);
+    assert_eq!(told.manifests_at, ["10.0.0.1:9000".parse().unwrap()]);
+    meeting.pass(1, &[0], &Stage::LacksManifest);
+    assert_eq!([0, 1].map(|it| meeting.preparation_of(it).roles.reads_the_corpus()), [false, true]);
+}
+
 /// Machines 0 to 3 under `--senders auto`. Machine 3 cannot read the store.
 fn with_automatic_senders() -> Meeting {
     with_senders(survey(0, 0, 2), |it| it.reads_the_store = it.incarnation != 3)
