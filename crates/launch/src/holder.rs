@@ -4,7 +4,7 @@
 use std::{panic, sync::Arc, thread::JoinHandle};
 
 use anyhow::{Context, Result};
-use reshuffle_corpus::{Edition, Manifest, claim_copies, default_staging_root};
+use reshuffle_corpus::{Edition, Manifest, claim_copies, default_staging_root, start_the_pool};
 use reshuffle_program::{corpus::CorpusSpec, sharing};
 
 use super::{
@@ -54,7 +54,10 @@ impl Launch {
                 CorpusSpec { sharing, ..self.args.corpus() }.staged_by_default_in(default_staging_root());
             let folders = self.staging_folders();
             // Another machine may share the folder, and begin before this one's sender has opened it.
-            let take = move || sharing::prepare_share(&corpus, edition).inspect(|_| claim_copies(&folders));
+            let take = move || {
+                start_the_pool();
+                sharing::prepare_share(&corpus, edition).inspect(|_| claim_copies(&folders))
+            };
             holder.taking = Some(Signals::kept_from_threads(|| reshuffle_threads::spawn(take)));
             (holder.wanted, holder.manifest) = (Some((edition, share)), None);
         }

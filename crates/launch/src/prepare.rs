@@ -11,7 +11,8 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use reshuffle_corpus::{
-    Manifest, Sharing, StoreRequest, abandon_store_reads, awaited_request, delete_unused_copies, store_pace,
+    Manifest, Sharing, StoreRequest, abandon_store_reads, awaited_request, delete_unused_copies,
+    start_the_pool, store_pace,
 };
 use reshuffle_master::identity::{Samples, Verdict};
 use reshuffle_plan::{DiskLimit, Membership};
@@ -506,6 +507,7 @@ impl Launch {
                 && self.args.manifest.is_none()
                 && !known.jobs.iter().any(|it| request.resembles(it.evidence()));
             let index = move || {
+                start_the_pool();
                 if takes_new_files {
                     index_anew(&launch.args.corpus())?;
                 }

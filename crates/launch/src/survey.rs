@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use reshuffle_corpus::{Manifest, ShareSizes, room_for_copies};
+use reshuffle_corpus::{Manifest, ShareSizes, room_for_copies, start_the_pool};
 use reshuffle_program::{flags::Transport, indexing::with_progress};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,7 @@ impl Launch {
 
     /// Goes by a manifest if this machine has one or can fetch one, and otherwise by a listing. `None` if the corpus cannot be listed.
     pub(super) fn survey(&self, earlier_jobs: &[EarlierJob]) -> Option<Survey> {
+        start_the_pool();
         if let Some(manifest) = self.manifest_at_hand(earlier_jobs) {
             return Some(self.survey_by(&manifest));
         }

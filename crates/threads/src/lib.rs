@@ -4,11 +4,11 @@
 //! again. One that ends is started anew, or evicted. See journal/bugs/launches/run-outlived-its-lookout.md.
 
 use std::{
-    io::{Write, stderr},
+    io::{self, Write, stderr},
     panic::{AssertUnwindSafe, catch_unwind},
     process,
     sync::mpsc,
-    thread::{self, JoinHandle},
+    thread::{self, JoinHandle, Scope, ScopedJoinHandle},
     time::{Duration, Instant},
 };
 
@@ -18,15 +18,29 @@ const TRY_EVERY: Duration = Duration::from_millis(50);
 
 /// Like [`thread::spawn`], but a panic of the thread aborts the process, and a shortage of threads is waited out.
 pub fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+    let work = || catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| process::abort());
+    outlasting_a_shortage(work, |run| thread::Builder::new().spawn(run))
+}
+
+/// Like [`Scope::spawn`], but a shortage of threads is waited out.
+pub fn spawn_in<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    work: impl FnOnce() -> T + Send + 'scope,
+) -> ScopedJoinHandle<'scope, T> {
+    outlasting_a_shortage(work, |run| thread::Builder::new().spawn_scoped(scope, run))
+}
+
+type Work<'a, T> = Box<dyn FnOnce() -> T + Send + 'a>;
+
+fn outlasting_a_shortage<'a, T: 'a, Handle>(
+    work: impl FnOnce() -> T + Send + 'a,
+    start: impl Fn(Work<'a, T>) -> io::Result<Handle>,
+) -> Handle {
     let began = Instant::now();
     loop {
         // A failed start drops its closure, so the work follows only once the thread exists.
-        let (hand_over, take) = mpsc::channel::<Box<dyn FnOnce() -> T + Send>>();
-        let run = move || {
-            let work = take.recv().expect("the work follows at once");
-            catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| process::abort())
-        };
-        match thread::Builder::new().spawn(run) {
+        let (hand_over, take) = mpsc::channel::<Work<'a, T>>();
+        match start(Box::new(move || take.recv().expect("the work follows at once")())) {
             Ok(thread) => {
                 hand_over.send(Box::new(work)).expect("the thread waits for its work");
                 return thread;

@@ -14,6 +14,7 @@ A panic hook for the whole process would have needed no change to the callers. B
 **The fix bred a hang,** which the next checker found. Rayon starts its pool once, at its first use. If that falls in a shortage, every later use panics. In staging, that panic was caught as a reader's, and a sound file was called damaged.
 Before the fix the sender's next `thread::spawn` had ended it, by luck, and a new one went on. Staging now ends the process itself if the pool is lost.
 
-Scoped threads and rayon's still do not wait. So a shortage while `run` indexes ends that launch, and the next one works.
+Scoped threads and rayon's did not wait at first, so a shortage while `run` indexed ended that launch. Now `run` starts rayon's pool through `reshuffle_threads` before it reads the corpus, and indexing goes on with fewer scoped threads, or waits for one (`a_shortage_of_threads_costs_only_time`).
+The threads of the object stores' client still do not wait. They start at the first request.
 
 **Checked** by the crate's two tests, and with `run` in a cgroup whose `pids.max` was 1 for five seconds: two of its threads panicked before, and none now.

@@ -159,7 +159,7 @@ impl PartMaker {
         }
         let (count, (finish, finished)) = (tasks.len(), mpsc::channel());
         let made = thread::scope(|scope| {
-            scope.spawn(move || _ = finish.send(self.make_all(method, room, tasks)));
+            reshuffle_threads::spawn_in(scope, move || _ = finish.send(self.make_all(method, room, tasks)));
             loop {
                 let outcome = finished.recv_timeout(HEARTBEAT_EVERY);
                 // Each asker would read a declined file for itself, so this machine's own failures are told apart.
@@ -208,7 +208,7 @@ impl PartMaker {
     ) -> Result<(Arc<Bench>, Parts), CorpusError> {
         let (is_making, finished) = mpsc::channel::<()>();
         thread::scope(|scope| {
-            let making = scope.spawn(move || {
+            let making = reshuffle_threads::spawn_in(scope, move || {
                 let _until_it_ends = is_making;
                 self.make_all(method, room, tasks)
             });
