@@ -17,6 +17,8 @@ The first sender names it before it stages its own share, or with `--manifest` s
 3. Machines that already stand in for a share in this launch.
 4. For each vacant share, the able machine that lacks least room, unless the first sender would be better off with both shares.
 
+A share that stays vacant is spread over the holders. If one of those has no room for its part, and the first sender can hold everything, that goes on alone.
+
 This deleted `keep_numbers`, `to_prepare_for`, `has_indexed`, `add_none_on_a_resume`, and the dismissal of a sender that found another corpus.
 
 ## Figures
@@ -27,7 +29,10 @@ This deleted `keep_numbers`, `to_prepare_for`, `has_indexed`, `add_none_on_a_res
 | a relaunch that is throttled for 7 s | all exit with 2 | resumes, and reads nothing |
 | the head restarts half way through indexing | three of three senders give up | none does; 1.05 passes |
 | six machines and a copied corpus (with the checks divided among holders) | 7 passes | 1.00 |
-FIGURES
+| 32 machines on a web server: requests for each shard | 34 | 3.1 |
+| the replacement of a master's machine | began after 30 s, read the whole store, ran no master | began after 3 s, read nothing, runs the master |
+
+Each "after" is one run on one computer.
 
 ## Wrong guesses, and what was left out
 
@@ -38,6 +43,7 @@ FIGURES
 - **A share that changes hands during indexing is read twice.** The machine that indexes keeps the addresses that it began with, and spreads those files over the other holders, whose room was not checked for them. The heir stages them afterwards.
 - **A slow fetch holds up the start,** as long as it gets on. A fixed limit would cost all senders on slow ports, and the master would deal the first pass without the late ones.
 - **The replacement of a master's machine fetches only the first manifest.** It knows of added sources only once its master has the record, and that indexes them again.
+- **An automatic sender that loses its copies on a full disk is still started again without end.** Measured on four machines: one epoch waited 10 s, the others read its share once, and six more epochs took 0.3 s each. To stop it for good would be a verdict that never lapses. The next launch deals its share by room.
 - **The fallback that leaves the master to a machine with the manifest stays,** for machines that cannot reach each other's ports before the start.
 
 ## Cost

@@ -167,7 +167,7 @@ def test_requests_to_a_web_server_do_not_grow_with_the_senders(rows):
     assert sum(it.path == f"/{shards - 1}.jsonl" for it in requests) <= 4
 
 
-@pytest.mark.parametrize("senders", ["auto", 1])
+@pytest.mark.parametrize("senders", ["auto", 1, 3])
 def test_the_replacement_of_a_masters_machine_does_not_read_the_whole_store(job, senders):  # noqa: F811
     flags = ("--senders", senders, "--masters", 3)
     job.use_shards("tar", [1] * 12)
@@ -180,4 +180,5 @@ def test_the_replacement_of_a_masters_machine_does_not_read_the_whole_store(job,
     machines[2] = job.start("c", 2, len(HOSTS), *flags)
     train(machines, 1, job.samples)
     wait_until(lambda: "master" in machines[2].nodes(), "it has taken over the master")
+    assert ("sender" in machines[2].nodes()) == (senders == 3)
     assert read["c"] <= job.bytes / 2

@@ -19,6 +19,7 @@ pub struct Holder {
     /// What the head has last asked for.
     wanted: Option<(Edition, Share)>,
     pub taking: Option<JoinHandle<Result<Manifest>>>,
+    /// The last that was taken.
     pub manifest: Option<Manifest>,
     /// The folder is another job's until the start, so the manifest is not yet kept there.
     pub is_unkept: bool,
@@ -35,16 +36,15 @@ impl Launch {
         if let Some(thread) = holder.taking.take_if(|it| it.is_finished()) {
             let manifest = thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause));
             // An edition that was replaced meanwhile may be gone from all other machines.
-            if holder.wanted == preparation.edition.zip(preparation.share) {
+            let wanted = holder.wanted.take();
+            if wanted == preparation.edition.zip(preparation.share) {
                 let manifest = manifest?;
                 let last = self.folder.last_launch();
                 holder.is_unkept = last.is_some_and(|last| !self.args.job.gives(last.job, &manifest));
                 if !holder.is_unkept {
                     self.keep(&manifest)?;
                 }
-                holder.manifest = Some(manifest);
-            } else {
-                holder.wanted = None;
+                (holder.wanted, holder.manifest) = (wanted, Some(manifest));
             }
         }
         let Some((edition, share)) = preparation.edition.zip(preparation.share) else { return Ok(None) };
@@ -59,8 +59,8 @@ impl Launch {
                 sharing::prepare_share(&corpus, edition).inspect(|_| claim_copies(&folders))
             };
             holder.taking = Some(Signals::kept_from_threads(|| reshuffle_threads::spawn(take)));
-            (holder.wanted, holder.manifest) = (Some((edition, share)), None);
+            holder.wanted = Some((edition, share));
         }
-        Ok(holder.manifest.as_ref().map(|_| Stage::Holds(edition, share)))
+        Ok(holder.taking.is_none().then_some(Stage::Holds(edition, share)))
     }
 }

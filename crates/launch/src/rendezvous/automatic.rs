@@ -261,11 +261,10 @@ impl AutomaticSenders {
             Vec::from_iter((0..roles.len()).filter(|&at| settings.has_an_automatic_sender(&roles[at])));
         let is_prepared =
             |at: usize| matches!(callers[at].stage, Stage::Prepared { round: it, .. } if it == round);
-        let share_at = |at: usize| Some((shares.of(at)?, &arrivals[at].room));
+        let others =
+            Vec::from_iter(automatic.iter().filter_map(|&at| Some((shares.of(at)?, &arrivals[at].room))));
         let is_better_alone = is_prepared(first)
-            && self
-                .fit(company, first)
-                .is_some_and(|it| it.is_better_alone(automatic.iter().filter_map(|&at| share_at(at))));
+            && self.fit(company, first).is_some_and(|it| it.is_better_alone(&others, &shares.vacant()));
         let are_prepared =
             is_prepared(first) && roles.iter().position(Roles::has_first_master).is_some_and(is_prepared);
         self.awaited_since = are_prepared.then(|| self.awaited_since.unwrap_or(now));

@@ -108,12 +108,17 @@ impl Fit<'_> {
         Some((need, need.and(self.need_of(own, share.of)?).beyond(self.bytes_in(self.first))))
     }
 
-    /// Whether the first sender alone has room for the staged copies, and some of these `others` have none for theirs.
-    pub fn is_better_alone<'r>(&self, mut others: impl Iterator<Item = (Share, &'r Room)>) -> bool {
-        let stages = |Share { number, of }, room| {
-            self.need_of(number, of).is_none_or(|it| it.staged_after_losses <= self.bytes_in(room))
+    /// Whether the first sender alone has room for the staged copies, and some of these `others` have none for theirs, and
+    /// for their parts of the `vacant` shares.
+    pub fn is_better_alone(&self, others: &[(Share, &Room)], vacant: &[Share]) -> bool {
+        let need_of = |&Share { number, of }: &Share| self.need_of(number, of).unwrap_or_default();
+        let spread = vacant.iter().map(|it| need_of(it).staged).fold(0, u64::saturating_add)
+            / (others.len() as u64 + 1);
+        let stages = |share, more, room| {
+            need_of(share).staged_after_losses.saturating_add(more) <= self.bytes_in(room)
         };
-        stages(Share { number: 0, of: 1 }, self.first) && !others.all(|(share, room)| stages(share, room))
+        stages(&Share { number: 0, of: 1 }, 0, self.first)
+            && !others.iter().all(|(share, room)| stages(share, spread, room))
     }
 
     fn bytes_in(&self, room: &Room) -> u64 {
@@ -122,17 +127,19 @@ impl Fit<'_> {
 
     /// What a machine with no room would lack. `None` if the survey has no shares.
     fn need_of(&self, number: usize, senders: usize) -> Option<Lack> {
-        // A job may have more shares than this launch can have senders. Those of a smaller count are no smaller.
+        // A job may have more shares than this launch can have senders. Those of a smaller count are then scaled.
         let shares = self.survey.shares.0.get(senders - 1).or(self.survey.shares.0.last())?;
         let number = number.checked_rem(shares.len())?;
-        let ShareSize { staged_bytes, mirror_bytes } = shares[number];
+        let scaled = |bytes: u64| (u128::from(bytes) * shares.len() as u128 / senders as u128) as u64;
+        let (staged_bytes, mirror_bytes) =
+            (scaled(shares[number].staged_bytes), scaled(shares[number].mirror_bytes));
         // All files of a lost sender may fall to one other. The first is not counted as lost, since the launch needs it.
         let after_losses = |bytes_of: fn(&ShareSize) -> u64| {
             let others = shares.iter().enumerate().skip(1).filter(|(other, _)| *other != number);
             let mut others = Vec::from_iter(others.map(|(_, it)| bytes_of(it)));
             others.sort_unstable_by_key(|&bytes| Reverse(bytes));
             others.truncate(self.machines.saturating_sub(self.survey.fewest_machines));
-            others.into_iter().fold(bytes_of(&shares[number]), u64::saturating_add)
+            scaled(others.into_iter().fold(bytes_of(&shares[number]), u64::saturating_add))
         };
         Some(Lack {
             staged: staged_bytes,

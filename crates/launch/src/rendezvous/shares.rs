@@ -72,6 +72,12 @@ impl Shares {
         Self::new(machines, held)
     }
 
+    /// Those that have no holder. Their files are spread over the others.
+    pub fn vacant(&self) -> Vec<Share> {
+        let of = self.held.len();
+        (0..of).filter(|&number| self.held[number].is_none()).map(|number| Share { number, of }).collect()
+    }
+
     /// That of the machine at this place.
     pub fn of(&self, at: usize) -> Option<Share> {
         Some(Share { number: self.held.iter().position(|&it| it == Some(at))?, of: self.held.len() })

@@ -632,6 +632,20 @@ fn a_dismissed_senders_share_goes_to_an_able_machine_if_that_has_room() {
 }
 
 #[test]
+fn the_first_sender_goes_on_alone_if_another_has_no_room_for_its_part_of_a_vacant_share() {
+    for (room, is_dismissed) in [(60, false), (59, true)] {
+        let mut meeting = with_senders(survey(120, 0, 4), |it| {
+            it.reads_the_store = it.incarnation != 3;
+            it.room.bytes = if it.incarnation == 2 { room } else { 200 };
+        });
+        meeting.pass(1, &[0, 1, 2, 3], &Stage::Waiting);
+        meeting.say(1, &ToHead::Report(Stage::Withdrawn));
+        meeting.obey(&[0, 2, 3]);
+        assert_eq!(meeting.preparation_of(2).is_dismissed, is_dismissed);
+    }
+}
+
+#[test]
 fn a_last_holder_needs_no_probe_and_loses_its_share_only_if_its_copies_cannot_fit() {
     for (room, shares) in [(40, [Some((1, 3)), None]), (39, [None, Some((1, 3))])] {
         let mut meeting = with_senders(survey(120, 0, 4), |it| {
