@@ -149,6 +149,15 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [With no manifest, a loader's process read a changed file](corpus/a-loaders-process-read-a-changed-file.md)
 - [With a manifest at a URL, a resume waited for a corpus that was down](corpus/a-resume-waited-for-its-corpus.md)
 - [A weak ETag that turned strong was taken for a change](corpus/a-weak-etag-turned-strong.md)
+- [An outage ended a launch whose store had answered its probes](corpus/a-probe-was-no-answer.md)
+- [A reply that broke off went on with lapsed keys](corpus/a-broken-reply-kept-lapsed-keys.md)
+- [A sender had a limit on requests for each source](corpus/a-limit-for-each-source.md)
+- [A reply that trickled was never asked for again](corpus/a-reply-that-trickled.md)
+- [Single samples paid for repeats of whole shards](corpus/single-samples-paid-for-repeats-of-shards.md)
+- [Passing errors with status 400, or as a web page, ended a launch](corpus/passing-errors-in-other-forms.md)
+- [A transfer that kept flowing was given up as late](corpus/a-flowing-transfer-was-late.md)
+- [An ETag in base64 was taken for weak](corpus/an-etag-in-base64-was-weak.md)
+- [Senders on equal ports were called slow](corpus/equal-senders-were-called-slow.md)
 - [Files that the format had dropped were samples](corpus/stale-files-were-samples.md)
 - [An `--exclude` inside another was refused](corpus/an-exclusion-inside-another.md)
 - [Image labels were wrong](corpus/image-labels-were-wrong.md)
@@ -208,6 +217,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
 - [An addition took takedowns and views for samples](changes/an-addition-took-takedowns-for-samples.md)
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
+- [A row that was down by its bytes returned under other columns](changes/a-row-that-was-down-by-its-bytes-returned.md)
+- [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
 - [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
 - [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
 - [Only a master's memory knew where a link had led](changes/only-a-masters-memory-knew-where-a-link-led.md)
@@ -529,6 +540,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds were sent plain](transports/rounds-were-sent-plain.md)
 - [A stream was repeated for spare copies](transports/a-stream-repeated-for-spare-copies.md)
 - [A port that drops large packets stopped the job](transports/a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
+- [One pause left a job on small packets for good](transports/small-packets-for-good.md)
+- [An owner's time was granted in advance](transports/an-owners-time-was-granted-in-advance.md): a low `--peer-rate`, and a paused owner of long samples
+- [Silent owners were found one after the other](transports/silent-owners-one-after-the-other.md): a lost rack
 - [An exchange that trickled never counted as stalled](transports/an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 - [After a wipe, a read waited behind other fetches](transports/a-read-waited-behind-other-fetches.md)
 - [Reads that ran ahead held the next round back](transports/reads-held-the-next-round-back.md)
