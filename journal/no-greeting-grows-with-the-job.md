@@ -30,7 +30,7 @@ For 1,000 machines and a list of 2.9 MB, in the simulation (`simulation/scale.rs
 | a relaunch, which has started within 10 s | 2.1 MB |
 | the same under a head with an empty folder | 8.2 MB, with two crossings of the record |
 | a cut of 7 s around the head of a running launch | 1.2 MB |
-| 250 machines fall silent over 25 s, and 44 s more | 4.7 MB |
+| 250 machines fall silent over 25 s, and 44 s more | 4.7 MB, and 16.5 MB with whole lists of losses |
 
 By arithmetic, the greetings alone were 3 GB in each of the first three.
 
