@@ -339,6 +339,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Followers stayed with a master whose name had moved](masters/a-moved-address.md)
 - [A restarted node stayed with another job's master](masters/a-node-stayed-with-another-job.md)
 - [Silent masters were called in turn](masters/silent-masters-were-called-in-turn.md)
+- [Silence counted over a master's short pause](masters/silence-counted-over-a-short-pause.md)
 - [Welcomes carried the drops](masters/welcomes-carried-the-drops.md)
 - [Automatic additions were an operator's](masters/automatic-additions-were-an-operators.md)
 - [A former leader stayed blocked](masters/a-former-leader-stayed-blocked.md)
@@ -414,6 +415,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Launches
 
+- [Replaced machines never became senders](launches/replaced-machines-never-sent.md)
+- [Seven seconds of throttling cost a relaunch its senders](launches/throttling-cost-a-launch-its-senders.md)
+- [A restart of the head dismissed all senders](launches/a-new-head-dismissed-all-senders.md)
+- [Machines forgot their shares](launches/machines-forgot-their-shares.md)
+- [Every automatic sender listed the corpus](launches/every-sender-listed-the-corpus.md)
+- [A new head or master read the whole store for a manifest that others had](launches/a-manifest-was-made-again.md)
 - [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)
@@ -570,6 +577,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [A read waited for ever behind a refill with no room](transports/a-read-waited-behind-a-refill-with-no-room.md)
 - [Repeats were fetched though the master was back](transports/repeats-were-fetched-though-the-master-was-back.md)
 - [Idle senders kept the cap](transports/idle-senders-kept-the-cap.md)
 - [A slow sender kept its segments](transports/a-slow-sender-kept-its-segments.md)
