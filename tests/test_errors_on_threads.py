@@ -115,9 +115,12 @@ def test_a_transforms_error_that_a_prefetcher_swallows_skips_no_batch(job, place
 
 
 def test_a_new_loader_excuses_a_swallowed_error_only_if_it_names_that_epoch(job):
-    assert isinstance(error_on_a_thread(list, failing_at(job, 20)), ValueError)
-    new_loader(job.socket("w0")).set_epoch(1)
-    assert fails_at_exit()
+    failed = failing_at(job, 20)
+    assert isinstance(error_on_a_thread(list, failed), ValueError)
+    failed.commit(1, ahead=True)
+    for state in None, failed.state_dict():
+        new_loader(job.socket("w0"), state).set_epoch(1)
+        assert fails_at_exit()
     new_loader(job.socket("w0")).set_epoch(0)
     assert not fails_at_exit()
 

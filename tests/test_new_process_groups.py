@@ -81,10 +81,10 @@ def test_a_save_takes_no_count_from_before_a_restart(up, tmp_path):
     run_group(tmp_path, partial(save_before_and_after_a_restart, tmp_path), [up(1).socket("w0")] * 2)
 
 
-def learn_the_ranks_late(folder, keys, rank, socket):
+def learn_the_ranks_late(folder, keys, load, rank, socket):
     """No variable names the local ranks, as under `mp.spawn`. Rank 0 gets further than rank 1."""
     leave_group()
-    first, second, early = (EpochLoader(DataLoader(dataset_at(socket), 4)) for _ in range(3))
+    first, second = (EpochLoader(DataLoader(dataset_at(socket), 4)) for _ in range(2))
     join(folder, "late", rank, 2)
     assert len(first) == 12
     first.set_epoch(0)
@@ -92,27 +92,37 @@ def learn_the_ranks_late(folder, keys, rank, socket):
     for batch, mark in islice(first.marked(), 5 - 2 * rank):
         trained += batch
         first.commit(mark)
-    first.gather()
-    state = from_all_ranks(first.state_dict())[0]
+    state = first.state_dict()
+    if load != "each its own":
+        first.gather()
+        state = from_all_ranks(first.state_dict())[0]
     leave_group()
-    early.load_state_dict(state)
+    if load.startswith("before the group"):
+        second.load_state_dict(state)
+        assert second.state_dict() == state
     join(folder, "later", rank, 2)
-    second.load_state_dict(state)
-    second.set_epoch(0)
+    for turn in range(2):
+        if turn == rank and not load.startswith("before the group"):
+            second.load_state_dict(state)
+        dist.barrier()
+    if load.endswith("and save again"):
+        second.gather()
+        state = from_all_ranks(second.state_dict())[0]
+        (second := EpochLoader(DataLoader(dataset_at(socket), 4))).load_state_dict(state)
+    second.set_epoch(second.next_epoch)
     for batch, mark in second.marked():
         trained += batch
         second.commit(mark)
     assert sorted(chain(*from_all_ranks(trained))) == keys
-    early.set_epoch(0)
-    if rank:
-        with pytest.raises(reshuffle.PositionUnknown, match="after init_process_group"):
-            early.next_pass_length()
 
 
-def test_a_loader_from_before_the_process_group_takes_its_rank_from_that(up, tmp_path):
+@pytest.mark.parametrize(
+    "load", ["in turn", "each its own", "before the group", "before the group, and save again"]
+)
+def test_a_loader_from_before_the_process_group_takes_its_rank_from_that(up, tmp_path, load):
     keys = sorted(write_corpus(tmp_path / "even", 96, 200))
     socket = up(1, corpus=tmp_path / "even").socket("w0")
-    run_group(tmp_path, partial(learn_the_ranks_late, tmp_path, keys), [socket] * 2)
+    run_group(tmp_path, partial(learn_the_ranks_late, tmp_path, keys, load), [socket] * 2)
 
 
 def training_calls(socket):

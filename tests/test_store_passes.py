@@ -15,7 +15,6 @@ import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until
 from counted_bucket import SHARD_OF, TOKENS, counted_bucket, random_rows, tar_of, write_shards
 from launches import finish, train
-from open_bugs import bug_shows
 from test_shares import small_disk  # noqa: F401
 
 HOSTS, ROW_BYTES = "abcd", 64 << 10

@@ -6,6 +6,8 @@
 
 **Cause.** The dataset learns its ranks at its first epoch. The loader had worked out its name, its length and whether it was alone as it was made.
 
-**Fix.** It works them out again once there is a group. A state with several ranks' positions makes it learn the ranks as it is loaded. If such a state was loaded before any group, and the guess proves wrong, the first pass raises.
+**Fix.** It works them out again once there is a group. A state with ranks' own positions is kept as it is until the first pass or `gather()`, where all ranks learn theirs, and is then loaded again.
+
+**Tried first.** Loading such a state learnt the ranks, which is a collective call. A second tester hung it with ranks that load in turn, or of whose states only some have positions. And a state that was loaded before the group, and saved before the first pass, still had one rank's position.
 
 **Test.** `test_a_loader_from_before_the_process_group_takes_its_rank_from_that`.

@@ -6,6 +6,6 @@
 
 **Cause.** Any loader's `set_epoch` counted as dealing with a failed pass.
 
-**Fix.** It counts only for that epoch or an earlier one, or after a state was loaded. Otherwise the process exits with 1.
+**Fix.** It counts only if its pass begins in that epoch or before, or after a later state was loaded. So does a later pass that goes on after an error. Otherwise the process exits with 1.
 
 **Test.** `test_a_new_loader_excuses_a_swallowed_error_only_if_it_names_that_epoch`.

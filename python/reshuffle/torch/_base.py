@@ -82,6 +82,10 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         is_gone = self._known_group and self._known_group.is_gone
         return bool(self._ranks.by_worker) and has_process_group() and not is_gone
 
+    def _guesses_rank(self) -> bool:
+        """Whether it takes this for the machine's only rank, just because nothing has said otherwise yet."""
+        return self._needs_group and not self._ranks.by_worker and "LOCAL_WORLD_SIZE" not in os.environ
+
     def _lacks_ranks(self) -> bool:
         """Whether a process group has been made since the dataset, and nothing says where its ranks are.
 
