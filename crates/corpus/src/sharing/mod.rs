@@ -13,7 +13,7 @@
 //! | `task`, `parts`, `checksums`, `gathering` | indexing and checking: asking for a file's part, making it, and gathering all |
 //! | `stripes` | passing the parts of a large file to their holders as it is read |
 //! | `manifests` | passing the finished manifest on |
-//! | `shelf`, `reader` | samples: the copies that this sender holds, and reading from all |
+//! | `shelf`, `single_reads`, `reader` | samples: the copies that this sender holds, and reading from all |
 
 mod activity;
 mod checksums;
@@ -26,6 +26,7 @@ mod peers;
 mod reader;
 mod server;
 mod shelf;
+mod single_reads;
 mod stripes;
 mod task;
 mod view;

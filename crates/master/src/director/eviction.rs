@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 use reshuffle_node::{LinkId, Time, master_link::SETTLED_AFTER, names::some_of};
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    cadence::Cadence,
+    cadence::{Cadence, HEARTBEAT},
     record::JobRecord,
     roster::{Roster, WorkerState},
 };
@@ -128,7 +128,10 @@ impl Director {
 
     /// Counts the time since the last call against every worker, if there was a quorum then and is now.
     pub fn count_silence(&mut self, now: Time, elapsed: Duration, has_quorum: bool) {
-        if mem::replace(&mut self.eviction.had_quorum, has_quorum) && has_quorum {
+        // A member that has only just come back may have been missing from the quorum for much of a long gap.
+        let may_have_lapsed =
+            elapsed > HEARTBEAT && self.members().any(|(_, slot)| slot.backlog_until.is_some());
+        if mem::replace(&mut self.eviction.had_quorum, has_quorum) && has_quorum && !may_have_lapsed {
             for slot in self.workers.values_mut() {
                 slot.silence += elapsed.min(now.saturating_sub(slot.heard_at.max(slot.silent_since)));
             }
