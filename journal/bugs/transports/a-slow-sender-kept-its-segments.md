@@ -2,7 +2,7 @@
 
 **Found by** a tester, as the fix for [late fetches](../../fetches-by-backlog.md) was measured.
 
-**How it showed.** One of two senders had a store twenty times slower than the link, and each epoch lost 20 s, where a pass took 12. FIGURES
+**How it showed.** One of two senders had a store twenty times slower than the link, and each epoch lost 20 s, where a pass took 12. With a step of 2 s on the link and a store of 1.3 MB/s, four epochs took 12.5 to 22.5 s each, and now take 3.0 to 3.2.
 
 **Cause.** Speeds are unknown as a stream begins, so the slow one got as many chunks as the other. Only an early start and a pass in file order ever took any back.
 
