@@ -151,6 +151,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A weak ETag that turned strong was taken for a change](corpus/a-weak-etag-turned-strong.md)
 - [An outage ended a launch whose store had answered its probes](corpus/a-probe-was-no-answer.md)
 - [A reply that broke off went on with lapsed keys](corpus/a-broken-reply-kept-lapsed-keys.md)
+- [A spent `--exclude` locked new machines out](corpus/a-spent-exclude-locked-new-machines-out.md)
 - [A sender had a limit on requests for each source](corpus/a-limit-for-each-source.md)
 - [A reply that trickled was never asked for again](corpus/a-reply-that-trickled.md)
 - [Single samples paid for repeats of whole shards](corpus/single-samples-paid-for-repeats-of-shards.md)
@@ -380,7 +381,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A failed save counted as a vote](masters/a-failed-save-counted-as-a-vote.md)
 - [A job's first name hid its record in etcd](masters/a-first-name-hid-the-record-in-etcd.md)
 - [One folder outvoted a job's confirmed changes](masters/a-folder-outvoted-confirmed-changes.md)
-- [A master does not restart on a full btrfs](masters/no-restart-on-a-full-btrfs.md)
+- [A master did not restart on a full btrfs](masters/no-restart-on-a-full-btrfs.md)
 - [On a full btrfs a master could not save its record](masters/a-master-could-not-save-on-a-full-btrfs.md)
 - [A large mixture did not fit into etcd](masters/a-large-mixture-did-not-fit-etcd.md)
 - [A later record overruled confirmed changes](masters/a-later-record-overruled-confirmed-changes.md)
@@ -414,6 +415,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Launches
 
+- [Replaced machines never became senders](launches/replaced-machines-never-sent.md)
+- [Seven seconds of throttling cost a relaunch its senders](launches/throttling-cost-a-launch-its-senders.md)
+- [A restart of the head dismissed all senders](launches/a-new-head-dismissed-all-senders.md)
+- [Machines forgot their shares](launches/machines-forgot-their-shares.md)
+- [Every automatic sender listed the corpus](launches/every-sender-listed-the-corpus.md)
+- [A new head or master read the whole store for a manifest that others had](launches/a-manifest-was-made-again.md)
 - [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)
@@ -530,6 +537,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A voucher of another job passed wrong bytes](workers/a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](workers/a-wiped-worker-could-not-see-its-trainers.md)
 - [Long keys brought a needless repack](workers/long-keys-brought-a-needless-repack.md)
+- [A file with no spare stayed short of its slice](workers/a-file-stayed-short-of-its-slice.md): a hang after a wipe
 - [Long keys took the spare of short rows](workers/long-keys-took-the-spare.md)
 - [Rounds that fitted neither the disk nor the reads](workers/rounds-that-did-not-fit.md)
 - [After any drop, a restart threw the next epoch away](workers/an-old-drop-cost-what-had-come-ahead.md)
@@ -608,6 +616,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Under etcd, `status` mostly hid that the job was blocked](status/status-hid-a-blocked-job-under-etcd.md)
 - [`status` named the wrong epoch under an offset](status/status-named-the-wrong-epoch.md)
 - [`status` understated progress](status/status-understated-progress.md)
+- [Two messages misled](status/two-messages-misled.md)
 - [`status` left out some bytes between peers](status/peer-bytes-were-left-out.md)
 - [The wait for a paused master was hidden](status/a-paused-masters-wait-was-hidden.md)
 
