@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 /// The size of the requests in which a stream in file order reads an object store. The master hands out no less at once.
 pub const RANGE_BYTES: u64 = 8 << 20;
-/// An early start's stream waits so long, and the senders' downloads stay paced. Their ranges would otherwise fill the ports just
+/// An early start's stream waits so long, and so do the copies that senders make ahead. Their ranges would otherwise fill the ports just
 /// as the first reads are fetched.
 pub const FIRST_READS_TAKE: Duration = Duration::from_millis(500);
 

@@ -123,7 +123,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
     })
 }
 
-/// Copies that are made ahead leave room in the port until trainers have met, and have had their first samples.
+/// Copies that are made ahead leave room in the port while trainers meet, and all of it to an early start's first reads.
 fn pace_downloads_for(demand: Demand) {
     match demand {
         Demand::AllSoon => pace_downloads(),

@@ -59,9 +59,9 @@ pub fn pace_downloads() {
     *PACER.lock().unwrap() = Pacer { phase: MEASURING, ends_at: None };
 }
 
-/// Lets downloads go at full speed again, once so much time has passed.
-pub fn stop_pacing_downloads(after: Duration) {
-    let (mut pacer, at) = (PACER.lock().unwrap(), Instant::now() + after);
+/// Lets downloads go at full speed again. If they are being paced, they first stand still for the `pause`.
+pub fn stop_pacing_downloads(pause: Duration) {
+    let (mut pacer, at) = (PACER.lock().unwrap(), Instant::now() + pause);
     pacer.ends_at = Some(pacer.ends_at.map_or(at, |sooner| sooner.min(at)));
 }
 
@@ -90,9 +90,11 @@ impl Pacer {
     }
 
     fn charge(&mut self, bytes: u64, now: Instant) -> Option<Instant> {
-        let is_free = self.is_free(now);
+        if self.ends_at.is_some() {
+            return self.ends_at.filter(|_| !self.is_free(now));
+        }
         match &mut self.phase {
-            Phase::Measuring { since, spells } if !is_free => {
+            Phase::Measuring { since, spells } => {
                 let spell = (now - *since.get_or_insert(now)).div_duration_f64(SPELL) as usize;
                 match spells.get_mut(spell) {
                     Some(sum) => *sum += bytes,
@@ -100,13 +102,13 @@ impl Pacer {
                 }
             }
             Phase::Paced { since, .. } if now - *since >= MEASURE_AGAIN_AFTER => self.phase = MEASURING,
-            Phase::Paced { bytes_per_s, free_at, .. } if !is_free => {
+            Phase::Paced { bytes_per_s, free_at, .. } => {
                 let takes = Duration::from_secs_f64(bytes as f64 / *bytes_per_s);
                 // On a very slow port a wait must not pass for a stall.
                 *free_at = ((*free_at).max(now - LONGEST_BURST) + takes).min(now + 2 * SPELL);
                 return Some(*free_at).filter(|&it| it > now);
             }
-            _ => {}
+            Phase::Free => {}
         }
         None
     }
@@ -128,14 +130,15 @@ impl Phase {
 mod tests {
     use super::*;
 
-    /// The share of a port that a download takes in each of its first seconds, if pacing ends after five.
+    /// The share of a port that a download takes in each of its first seconds, if it is told to pause for the sixth.
     fn shares_of(port_bytes_per_s: f64) -> [f64; 7] {
         const PIECE_BYTES: u64 = 64 << 10;
         let start = Instant::now();
-        let mut pacer = Pacer { phase: MEASURING, ends_at: Some(start + Duration::from_secs(5)) };
+        let mut pacer = Pacer { phase: MEASURING, ends_at: None };
         let (mut now, mut shares, share) = (start, [0.0; 7], PIECE_BYTES as f64 / port_bytes_per_s);
         while let Some(sum) = shares.get_mut((now - start).as_secs() as usize) {
             *sum += share;
+            pacer.ends_at = (now - start >= Duration::from_secs(5)).then(|| start + Duration::from_secs(6));
             let next_comes_at = now + Duration::from_secs_f64(share);
             now = pacer.charge(PIECE_BYTES, now).map_or(next_comes_at, |at| at.max(next_comes_at));
         }
@@ -143,8 +146,8 @@ mod tests {
     }
 
     #[test]
-    fn downloads_leave_room_on_a_slow_port_until_they_are_told_to_stop() {
-        assert_eq!(shares_of(60e6), [1.0, 0.85, 0.85, 0.85, 0.85, 1.0, 1.0]);
+    fn downloads_leave_room_on_a_slow_port_and_then_pause() {
+        assert_eq!(shares_of(60e6), [1.0, 0.85, 0.85, 0.85, 0.85, 0.0, 1.0]);
         assert_eq!(shares_of(300e6), [1.0; 7]);
     }
 }
