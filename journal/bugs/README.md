@@ -140,6 +140,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Trainers with no process group guessed](trainers/trainers-with-no-group.md)
 - [A save took a count from before a restart](trainers/a-save-took-a-count-from-before-a-restart.md)
 - [A shortage of threads ended a rank's listener](trainers/a-shortage-of-threads-ended-the-listener.md)
+- [A loader from before the process group kept the ranks that it had guessed](trainers/a-loader-kept-the-ranks-that-it-had-guessed.md)
+- [A new loader hid a prefetcher's error](trainers/a-new-loader-hid-a-prefetchers-error.md)
 
 ## Corpora and stores
 
@@ -215,6 +217,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A deleted, dropped shard of a range stopped launches and additions](changes/a-deleted-shard-of-a-range.md)
 - [An addition took takedowns and views for samples](changes/an-addition-took-takedowns-for-samples.md)
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
+- [A row that was down by its bytes returned under other columns](changes/a-row-that-was-down-by-its-bytes-returned.md)
+- [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
 - [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
 - [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
 - [Only a master's memory knew where a link had led](changes/only-a-masters-memory-knew-where-a-link-led.md)
@@ -322,6 +326,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A master exited if its disk had no room for its folder](masters/no-room-for-a-masters-folder.md)
 - [Followers stayed with a master whose name had moved](masters/a-moved-address.md)
 - [A restarted node stayed with another job's master](masters/a-node-stayed-with-another-job.md)
+- [Silent masters were called in turn](masters/silent-masters-were-called-in-turn.md)
+- [Welcomes carried the drops](masters/welcomes-carried-the-drops.md)
+- [Automatic additions were an operator's](masters/automatic-additions-were-an-operators.md)
+- [A former leader stayed blocked](masters/a-former-leader-stayed-blocked.md)
 - [A standby that had guessed at its job began another](masters/a-standby-began-another-job.md)
 - [A replacement master exited on a changed file](masters/a-replacement-and-a-changed-file.md)
 - [A node clung to a manifest or a scheme that was not its job's](masters/a-manifest-of-another-day.md)
@@ -512,6 +520,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Long keys brought a needless repack](workers/long-keys-brought-a-needless-repack.md)
 - [Long keys took the spare of short rows](workers/long-keys-took-the-spare.md)
 - [Rounds that fitted neither the disk nor the reads](workers/rounds-that-did-not-fit.md)
+- [After any drop, a restart threw the next epoch away](workers/an-old-drop-cost-what-had-come-ahead.md)
+- [A node that had run out of descriptors never accepted those who waited](workers/callers-were-never-accepted.md)
 
 ## Senders and transports
 
@@ -527,6 +537,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds were sent plain](transports/rounds-were-sent-plain.md)
 - [A stream was repeated for spare copies](transports/a-stream-repeated-for-spare-copies.md)
 - [A port that drops large packets stopped the job](transports/a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
+- [One pause left a job on small packets for good](transports/small-packets-for-good.md)
+- [An owner's time was granted in advance](transports/an-owners-time-was-granted-in-advance.md): a low `--peer-rate`, and a paused owner of long samples
+- [Silent owners were found one after the other](transports/silent-owners-one-after-the-other.md): a lost rack
 - [An exchange that trickled never counted as stalled](transports/an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
 - [After a wipe, a read waited behind other fetches](transports/a-read-waited-behind-other-fetches.md)
 - [Reads that ran ahead held the next round back](transports/reads-held-the-next-round-back.md)
@@ -543,6 +556,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A repeated source crossed the link many times](transports/repeats-crossed-the-link-many-times.md)
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
+- [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [Patience with reads never lapsed](transports/patience-with-reads-never-lapsed.md)
 - [A sender whose bursts waited was taken for dead](transports/a-waiting-sender-was-taken-for-dead.md)
 - [An early start that lacked only its repeats cost another pass](transports/an-early-start-that-lacked-only-its-repeats.md)
 - [Many reads of repeats took the link](transports/many-reads-of-repeats-took-the-link.md)

@@ -455,6 +455,9 @@ pub struct SenderReport {
     /// Present if it can send a stream in file order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_order: Option<Box<FileOrderOffer>>,
+    /// Its number among the senders that divide the corpus's files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder: Option<u32>,
     /// The MTU of its datagrams.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mtu: Option<u16>,
@@ -511,7 +514,7 @@ pub enum Order {
     /// One line with the cause and the remedy. A node that is refused exits.
     Refused(String),
     /// The first order to every node. Only a ballot may come before it. Senders get it again when the settings change,
-    /// and relays when their [numbering](crate::numbering) does.
+    /// and relays when their [numbering](crate::numbering) does. Only a sender's lists the drops.
     Welcome { job: Option<JobName>, run: RunId, spec: Box<JobSpec>, link: LinkSettings },
     /// To workers and senders: the relays to connect to. Where none runs it lists the senders, to workers.
     Relays(Vec<RelayAddress>),
@@ -574,6 +577,9 @@ pub enum Order {
 
     /// To a worker: the names and addresses of other workers, where those are new to this link.
     Peers(Vec<(String, String)>),
+    /// To a worker: the workers that the master no longer hears, each with for how long. That holds until `Peers` names
+    /// them again, or the link ends.
+    SilentPeers(Vec<(String, Duration)>),
     /// To a worker: the exchange for this goal has stalled for want of room, so what it keeps for others may go.
     StopOwing { goal: GoalId },
     /// To a worker whose trainer waits for one of these segments: they have crossed the link.
@@ -601,6 +607,9 @@ pub enum Order {
     /// To a worker: the stream for `goal` is over, and the step to the epoch after it will not wait for the release.
     /// It has the id `next`, and keeps that once the release makes it the goal.
     RunOn { goal: GoalId, next: GoalId },
+    /// To a sender that is a [holder](SenderReport::holder): those that the master hears. Any that it has named on this link
+    /// before, and no longer does, have been silent for so long.
+    Holders { heard: Vec<u32>, silent_for: std::time::Duration },
 }
 
 /// The job's record and goal, as a worker is told them.
