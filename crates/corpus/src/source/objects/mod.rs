@@ -3,6 +3,7 @@
 mod awaited;
 mod client;
 mod connections;
+mod crowding;
 mod download_pace;
 mod failure;
 mod login;
