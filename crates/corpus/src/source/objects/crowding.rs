@@ -1,8 +1,8 @@
 //! Keeps a small web server from being asked for more connections than it can queue.
 //!
 //! Such a server keeps few connections open, and its kernel drops a new one that finds the queue full. That is tried again
-//! only after 1, 3 and 7 s. So if replies end their connections, and one took a second longer than others, fewer
-//! requests may wait for that server at once. Servers that keep their connections are never held back.
+//! only after 1, 3 and 7 s. So only a *window* of requests may wait for a server at once. It begins small, and is halved if
+//! replies end their connections and one takes a second longer than others.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,12 +21,14 @@ use tokio::{sync::Notify, time::timeout};
 
 /// A little under the kernel's first wait.
 const DROPPED_AFTER: Duration = Duration::from_millis(900);
+const FIRST_REQUESTS: f64 = 8.0;
 const LEAST_REQUESTS: f64 = 2.0;
 /// A reply is compared with so many before it.
 const RECENT_REPLIES: usize = 32;
 /// Large servers end a connection now and then too.
 const LEAST_CLOSING_REPLIES: usize = 4;
-const DOUBLES_IN: Duration = Duration::from_secs(5);
+/// Roughly, for a server that ends many. For any other the window doubles with each round trip.
+const DOUBLES_IN: Duration = Duration::from_secs(2);
 
 /// By host and port.
 static SERVERS: Mutex<BTreeMap<String, Arc<Server>>> = Mutex::new(BTreeMap::new());
@@ -37,34 +39,40 @@ struct Server {
     has_room: Notify,
 }
 
-#[derive(Default)]
 struct Window {
     waiting: usize,
-    /// How many requests were let wait when that was last lowered, and when. Absent until the server has seemed crowded.
-    limit: Option<(f64, Instant)>,
+    most: f64,
+    lowered_at: Option<Instant>,
     /// How long each reply took, and whether it ended its connection.
     recent: VecDeque<(Duration, bool)>,
 }
 
+impl Default for Window {
+    fn default() -> Self {
+        Self { waiting: 0, most: FIRST_REQUESTS, lowered_at: None, recent: VecDeque::new() }
+    }
+}
+
 impl Window {
-    fn admit(&mut self, now: Instant) -> bool {
-        let has_room = (self.waiting + 1) as f64 <= self.most_at(now);
+    fn admit(&mut self) -> bool {
+        let has_room = self.waiting < self.most as usize;
         self.waiting += usize::from(has_room);
         has_room
     }
 
-    fn most_at(&self, now: Instant) -> f64 {
-        self.limit.map_or(f64::INFINITY, |(most, at)| most * (now - at).div_duration_f64(DOUBLES_IN).exp2())
-    }
-
     /// `among` is how many requests waited when this one was sent.
     fn note_reply(&mut self, sent_at: Instant, among: usize, closes: bool, now: Instant) {
-        let is_late = self.recent.iter().any(|&(other, _)| now - sent_at > other + DROPPED_AFTER);
+        let latency = now - sent_at;
+        let is_late = self.recent.iter().any(|&(other, _)| latency > other + DROPPED_AFTER);
         self.recent.truncate(RECENT_REPLIES - 1);
-        self.recent.push_front((now - sent_at, closes));
+        self.recent.push_front((latency, closes));
         let closes_many = self.recent.iter().filter(|(_, closes)| *closes).count() >= LEAST_CLOSING_REPLIES;
-        if is_late && closes_many && self.limit.is_none_or(|(_, lowered_at)| sent_at >= lowered_at) {
-            self.limit = Some((LEAST_REQUESTS.max(among as f64 / 4.0), now));
+        if is_late && closes_many {
+            if Some(sent_at) >= self.lowered_at {
+                (self.most, self.lowered_at) = (LEAST_REQUESTS.max(self.most / 2.0), Some(now));
+            }
+        } else if 2.0 * among as f64 >= self.most {
+            self.most += if closes_many { latency.div_duration_f64(DOUBLES_IN).min(1.0) } else { 1.0 };
         }
     }
 }
@@ -81,7 +89,7 @@ impl Drop for Place<'_> {
 
 impl Server {
     async fn enter(&self) -> Place<'_> {
-        while !self.window.lock().unwrap().admit(Instant::now()) {
+        while !self.window.lock().unwrap().admit() {
             self.has_room.notified().await;
         }
         // The window may have grown.
@@ -124,18 +132,21 @@ impl HttpService for Uncrowded<HttpClient> {
 mod tests {
     use super::*;
 
-    /// How many requests may wait so many seconds after 64 were sent, whose replies took so many milliseconds in turn.
-    fn limit_after(seconds: u64, latencies_ms: [u64; 2], closes: bool) -> usize {
-        let (mut window, sent_at) = (Window::default(), Instant::now());
-        for ms in latencies_ms.into_iter().cycle().take(64) {
-            window.note_reply(sent_at, 64, closes, sent_at + Duration::from_millis(ms));
+    /// The window after it has been filled so many times, if replies take so many milliseconds in turn.
+    fn window_after(rounds: u32, latencies_ms: [u64; 2], closes: bool) -> usize {
+        let (mut window, start) = (Window::default(), Instant::now());
+        for sent_at in (0..rounds).map(|round| start + round * Duration::from_secs(2)) {
+            let among = window.most as usize;
+            for ms in latencies_ms.into_iter().cycle().take(among) {
+                window.note_reply(sent_at, among, closes, sent_at + Duration::from_millis(ms));
+            }
         }
-        (0..1000).filter(|_| window.admit(sent_at + Duration::from_secs(seconds))).count()
+        (0..512).filter(|_| window.admit()).count()
     }
 
     #[test]
-    fn only_a_server_that_closes_connections_and_drops_some_is_asked_less_for_a_while() {
-        assert_eq!([1, 6, 60].map(|seconds| limit_after(seconds, [10, 1000], true)), [16, 32, 1000]);
-        assert_eq!([limit_after(2, [10, 1000], false), limit_after(2, [1500, 1500], true)], [1000; 2]);
+    fn only_a_server_that_closes_connections_and_drops_some_is_kept_to_a_few_requests() {
+        assert_eq!(window_after(10, [10, 1000], true), 2);
+        assert_eq!([window_after(6, [10, 1000], false), window_after(10, [1500, 1500], true)], [512; 2]);
     }
 }
