@@ -27,8 +27,10 @@ const LEAST_REQUESTS: f64 = 2.0;
 const RECENT_REPLIES: usize = 32;
 /// Large servers end a connection now and then too.
 const LEAST_CLOSING_REPLIES: usize = 4;
+/// A small server ends few connections while it is asked for few.
+const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 /// Roughly, for a server that ends many. For any other the window doubles with each round trip.
-const DOUBLES_IN: Duration = Duration::from_secs(2);
+const DOUBLES_IN: Duration = Duration::from_secs(5);
 
 /// By host and port.
 static SERVERS: Mutex<BTreeMap<String, Arc<Server>>> = Mutex::new(BTreeMap::new());
@@ -43,13 +45,20 @@ struct Window {
     waiting: usize,
     most: f64,
     lowered_at: Option<Instant>,
+    closed_many_at: Option<Instant>,
     /// How long each reply took, and whether it ended its connection.
     recent: VecDeque<(Duration, bool)>,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { waiting: 0, most: FIRST_REQUESTS, lowered_at: None, recent: VecDeque::new() }
+        Self {
+            waiting: 0,
+            most: FIRST_REQUESTS,
+            lowered_at: None,
+            closed_many_at: None,
+            recent: VecDeque::new(),
+        }
     }
 }
 
@@ -66,7 +75,10 @@ impl Window {
         let is_late = self.recent.iter().any(|&(other, _)| latency > other + DROPPED_AFTER);
         self.recent.truncate(RECENT_REPLIES - 1);
         self.recent.push_front((latency, closes));
-        let closes_many = self.recent.iter().filter(|(_, closes)| *closes).count() >= LEAST_CLOSING_REPLIES;
+        if self.recent.iter().filter(|(_, closes)| *closes).count() >= LEAST_CLOSING_REPLIES {
+            self.closed_many_at = Some(now);
+        }
+        let closes_many = self.closed_many_at.is_some_and(|at| now - at < REMEMBERED_FOR);
         if is_late && closes_many {
             if Some(sent_at) >= self.lowered_at {
                 (self.most, self.lowered_at) = (LEAST_REQUESTS.max(self.most / 2.0), Some(now));
@@ -147,6 +159,6 @@ mod tests {
     #[test]
     fn only_a_server_that_closes_connections_and_drops_some_is_kept_to_a_few_requests() {
         assert_eq!(window_after(10, [10, 1000], true), 2);
-        assert_eq!([window_after(6, [10, 1000], false), window_after(10, [1500, 1500], true)], [512; 2]);
+        assert_eq!([window_after(6, [10, 1000], false), window_after(20, [1500, 1500], true)], [512; 2]);
     }
 }
