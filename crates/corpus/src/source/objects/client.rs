@@ -25,7 +25,6 @@ use tokio::{
 };
 
 use super::{
-    crowding::Uncrowded,
     login::{AmazonLogin, GoogleLogin, Login},
     lone_requests::{LoneRequests, Purpose},
     passing_errors::PassingErrors,
@@ -142,11 +141,7 @@ pub fn connect(url: &ObjectUrl, purpose: Purpose) -> Result<Client, String> {
             let options = options.with_allow_http(url.store == Store::Http);
             let build = |retry| {
                 let builder = HttpBuilder::new().with_url(url.base()).with_client_options(options.clone());
-                builder
-                    .with_retry(retry)
-                    .with_http_connector(Uncrowded(Throttled(connector())))
-                    .build()
-                    .map(Arc::new)
+                builder.with_retry(retry).with_http_connector(Throttled(connector())).build().map(Arc::new)
             };
             build(RetryConfig { max_retries: 0, ..retry.clone() }).and_then(|hasty| {
                 Ok(Client {

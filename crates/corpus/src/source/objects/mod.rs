@@ -3,7 +3,6 @@
 mod awaited;
 mod client;
 mod connections;
-mod crowding;
 mod download_pace;
 mod failure;
 mod login;
