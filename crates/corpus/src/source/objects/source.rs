@@ -384,24 +384,9 @@ impl Objects {
     }
 
     async fn read_part(&self, part: Result<Part, CorpusError>) -> Result<Vec<u8>, CorpusError> {
-        type Recent =
-            std::collections::VecDeque<(String, std::ops::Range<u64>, Arc<tokio::sync::OnceCell<Vec<u8>>>)>;
-        static RECENT: Mutex<Recent> = Mutex::new(Recent::new());
         let (file, range) = part?;
-        let cell = {
-            let (mut recent, name) = (RECENT.lock().unwrap(), self.name(&file.path));
-            let known = recent.iter().find(|it| it.0 == name && it.1 == range).map(|it| it.2.clone());
-            known.unwrap_or_else(|| {
-                recent.truncate(15);
-                recent.push_front((name, range.clone(), Arc::default()));
-                recent[0].2.clone()
-            })
-        };
-        let read = || async {
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            self.read(&file, range.start, &mut bytes, None).await.map(|()| bytes)
-        };
-        cell.get_or_try_init(read).await.cloned()
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.read(&file, range.start, &mut bytes, None).await.map(|()| bytes)
     }
 }
 
