@@ -195,6 +195,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Vetting is a crate of its own, and modules import in one direction](vetting-is-a-crate-of-its-own.md)
 - [Views](views.md)
 - [Only `index` writes a manifest](only-index-writes-a-manifest.md)
+- [A job's places, while links move](a-jobs-places.md)
 - [One door to the manifest's place](one-door-to-the-manifests-place.md)
 - [Takedowns](takedowns.md)
 - [One test for the same sample](one-test-for-the-same-sample.md)
