@@ -212,6 +212,9 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [The store in a job's whole life](the-store-in-a-whole-life.md)
 - [Scattered reads of a store](scattered-reads-of-a-store.md)
 - [Stripes of one large file](stripes-of-one-large-file.md)
+- [Room for the first batch](room-for-the-first-batch.md): copies that are made ahead are paced, and pause for the first reads
+- [A lost machine's only copies](a-lost-machines-only-copies.md)
+- [A web server with a short queue](a-web-server-with-a-short-queue.md)
 - [Passing the manifest on](passing-the-manifest-on.md): from sender to sender, so that one machine lists the corpus
 
 ## Python and the frameworks

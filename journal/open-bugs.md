@@ -59,6 +59,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `a_sender_that_has_all_of_a_pass_gets_the_whole_cap` | `LEAST_WEIGHT` leaves each an eighth of the busiest one's share, for fetches. Reads then waited up to 62 ms longer than the judge allows. No fix was tried. |
 | `a_read_that_has_waited_for_its_round_is_left_to_the_stream` | Five workers each fetched the first sample of the last round, for which a `Locate` was waiting, as they turned to that round. It was traced no further. |
 | `test_scattered_samples_are_read_in_ranges_with_no_room_for_mirrors` | Workers fetch those samples by id, and [only mirrors turn that into ranges](the-store-in-a-whole-life.md#what-is-left). |
+| `test_a_small_job_that_loses_a_machine_in_its_first_epoch_takes_a_tenth_of_a_slice` | A sample that stays with its owner for two epochs has [no other copy](a-lost-machines-only-copies.md) unless an earlier slice holds it. |
 | `test_a_late_change_sends_no_sample_again_that_a_peer_holds` | A sample's keeper is [found by the present mixes](mixes.md#what-is-left). No fix was tried. |
 | `test_a_replacement_at_another_address_takes_over_a_standby_master` | [No list of masters may grow](masters-are-not-replenished.md) while a folder's list shows that a launch has stopped. |
 | `test_a_launch_outlasts_a_machine_that_freezes_in_a_rendezvous` | The head's agent waits 60 s for the frozen one, and then [fails, as it does with no `run`](hours-of-churn.md). |

@@ -6,20 +6,22 @@ import pytest
 
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, wait_until, write_corpus
+from open_bugs import bug_shows
 
 WORKERS, SLICE_SAMPLES = 6, 200
 READERS = pytest.mark.parametrize("readers", [None, 5 * WORKERS])
 
 
 class Job:
-    """A job whose trainers are halfway through epoch 1, and have discarded what they have read."""
+    """A job whose trainers are halfway through an epoch, and have discarded what they have read."""
 
-    def __init__(self, up, tmp_path, readers=None):
+    def __init__(self, up, tmp_path, readers=None, epoch=1):
         self.corpus = write_corpus(tmp_path / "samples", WORKERS * SLICE_SAMPLES, 10_000)
         flags = ["--transport", "peers", *(["--readers", readers] if readers else [])]
         self.cluster = up(WORKERS, *flags, corpus=tmp_path / "samples")
-        self.cluster.epoch(0)
-        self.parts = self.cluster.epoch(1)
+        for earlier in range(epoch):
+            self.cluster.epoch(earlier)
+        self.epoch, self.parts = epoch, self.cluster.epoch(epoch)
         self.trained = self.train(self.parts, 0, SLICE_SAMPLES // 2)
         wait_until(
             lambda: all(self.cluster.worker_status(name).get("ready") for name in self.cluster.workers),
@@ -37,7 +39,7 @@ class Job:
 
     def slices_from_senders(self, members=None):
         """Ends two more epochs, and returns what senders have sent beyond the first pass."""
-        for epoch in [2, 3]:
+        for epoch in [self.epoch + 1, self.epoch + 2]:
             assert_whole(self.cluster.epoch(epoch, members), self.corpus)
         sent = sum(it["payload_bytes"] for it in self.cluster.status()["epochs"][1:])
         return sent * WORKERS / sum(map(len, self.corpus.values()))
@@ -52,6 +54,16 @@ def test_a_replacement_in_mid_epoch_is_refilled_by_its_peers(up, tmp_path, reade
     parts = job.cluster.epoch(1, early_start=early_start, first_position=first * early_start)
     assert sorted(job.trained + job.train(parts, first)) == sorted(job.corpus)
     assert job.slices_from_senders() < 0.1
+
+
+def test_a_small_job_that_loses_a_machine_in_its_first_epoch_takes_a_tenth_of_a_slice(up, tmp_path):
+    job = Job(up, tmp_path, epoch=0)
+    job.cluster.wipe("w2")
+    assert_whole(job.cluster.epoch(0), job.corpus)
+    slices = job.slices_from_senders()
+    assert slices < 2.5 / WORKERS
+    with bug_shows():
+        assert slices < 0.1
 
 
 def test_a_replacement_is_refilled_by_peers_that_have_restarted_too(up, tmp_path):

@@ -1,0 +1,37 @@
+# Room for the first batch
+
+## The problem
+
+With a manifest and an early start, the first batch of a cold start came after 5.5 s, against 4.4 s in 0.4.0.
+
+Since 0.5.0 senders [copy their shares while trainers start](the-store-in-a-whole-life.md#copying-while-trainers-start), so every port is full just when trainers need it. A full port queues for 20 ms in this set-up, and drops packets. A trace of the trainers' steps and of the store's log showed two costs:
+
+- Making the dataset takes two collective calls. They took 0.3 to 0.5 s, against 0.03 s on idle ports.
+- The first reads took either 0.4 s or about 2 s. In the slow runs the store saw single requests come 0.3 s and 1 s after the others, which are TCP's waits for a lost packet and a lost SYN. The first reads then run into the stream, which waits for them only half a second.
+
+## What was tried
+
+Four machines with ports of 500 Mbit/s, and 1 GB of samples of 110 KB. All ran on three cores of a busy computer, so PyTorch was imported beforehand, and trainers went on 2.2 s after their command had started. Cells are seconds from the epoch's release to the last machine's first batch, in each run.
+
+| | 32 shards, and so 6 ranges in flight | 8 shards, and 24 ranges |
+|---|---|---|
+| before | 2.1, 0.4, 1.4, 1.7, 0.9, 0.4, 0.4, 0.6, 2.3 | 1.2, 0.7, 1.6, 0.7 |
+| downloads pause for half a second at the early start (`a98ebaa9`) | 1.3, 2.1, 0.7 | |
+| they are paced at 85% of the port until then | 0.5, 0.5, 0.5 | 0.6, 1.2 |
+| both | 0.4, 0.6, 0.5 | 1.0, 1.0 |
+| paced, four ranges at a time, and so for half a second more | 0.8, 1.3, 0.6 | 1.8, 2.1, 1.7, 2.3, 2.3 |
+| **paced, four ranges at a time, and the pause** | **0.4, 0.4, 0.3, 0.4** | **0.3, 0.4** |
+| that, with a pause of a second for downloads and the stream | | 0.4, 0.4 |
+
+The first guess was that a pause would do. But a socket goes on filling its buffer at the port's rate after its reader has stopped, and each new range begins with an empty one. So neither pausing nor pacing works with many connections.
+The second was that pacing made the pause needless. But the first reads need far more than the 15% that it leaves.
+
+## The design
+
+`corpus/src/source/objects/download_pace.rs` measures the port for a second, and again every ten. A port of over 160 MB/s is left alone, since four connections might then be the limit. That threshold was reasoned, and not measured.
+
+With 32 shards the first batch came after 4.3 to 4.4 s in four runs, and in turn with those after 4.2, 4.1, 4.4 and 6.5 s without the change. Making the dataset took 0.03 to 0.27 s.
+
+**It costs epoch 0 about 0.4 s:** 9.3 to 9.6 s, against 8.9 to 9.2. That is the part of the port which stays unused while trainers start, so it is paid without an early start too.
+
+If all copies are whole before trainers ask, the epoch's stream begins unasked, and is not paced. The first reads then compete with it as before.
