@@ -28,4 +28,4 @@ The bytes are the lesser cost. With any such sample the job waits until the stor
 
 In a first epoch, the owner of epoch 2 would copy the samples that stay put from epoch 0 to 1. That is 1/n of a slice for each worker, most of which it needs later anyway, and leaves 1/n².
 It was not built: an exchange brings only samples of the coming slice, and the disk's plan, the receipts and the simulation's count of bytes all rest on that. It would not help as an epoch begins.
-From ten machines on, a first epoch meets the aim as it is, and from twenty on, so does a loss at any moment.
+By those shares, from ten machines on, a first epoch meets the aim as it is, and from twenty on, so does a loss at any moment.

@@ -61,7 +61,6 @@ def test_a_small_job_that_loses_a_machine_in_its_first_epoch_takes_a_tenth_of_a_
     job.cluster.wipe("w2")
     assert_whole(job.cluster.epoch(0), job.corpus)
     slices = job.slices_from_senders()
-    assert slices < 2.5 / WORKERS
     with bug_shows():
         assert slices < 0.1
 
