@@ -32,6 +32,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const WATCH_FOR: Duration = Duration::from_secs(1);
 /// A body trickles if it gets less than one part in so many of an even share.
 const TIMES_SLOWER: f64 = 16.0;
+/// On a slow link all bodies come in bursts, with seconds between them.
+const LEAST_LAG_BYTES: f64 = 1e6;
 /// So many bodies that trickle are asked for again before any credit has been earned, since no byte then comes twice.
 const FREE_RESUMPTIONS: u64 = 2;
 
@@ -115,13 +117,14 @@ impl Repeats {
 
     /// Returns once the rest of a body, of which `missing_bytes` have yet to come, had better be asked for again.
     pub async fn until_it_trickles(&self, missing_bytes: impl Fn() -> u64) {
-        let (mut missing, mut was_slow) = (missing_bytes(), false);
+        let (mut missing, mut lag) = (missing_bytes(), Lag::default());
         loop {
             let share = traffic::even_share_of_the_pace();
             sleep(WATCH_FOR).await;
             let came = std::mem::replace(&mut missing, missing_bytes()) - missing;
-            let is_slow = trickles(came, missing, share.min(traffic::even_share_of_the_pace()));
-            if std::mem::replace(&mut was_slow, is_slow) && is_slow && self.pay_for_a_resumption() {
+            lag.add(came, share.min(traffic::even_share_of_the_pace()));
+            // One that is about to end is left to do so.
+            if lag.is_long() && came < missing && self.pay_for_a_resumption() {
                 return;
             }
         }
@@ -133,9 +136,27 @@ impl Repeats {
     }
 }
 
-/// `came` is what one watch has brought of a body. One that is about to end is left to do so.
-fn trickles(came: u64, missing: u64, usual_bytes_per_s: f64) -> bool {
-    came < missing && came as f64 * TIMES_SLOWER < usual_bytes_per_s * WATCH_FOR.as_secs_f64()
+/// The latest watches of a body, over which it has been far slower than the others.
+#[derive(Default)]
+struct Lag {
+    watches: u32,
+    came_bytes: u64,
+    usual_bytes: f64,
+}
+
+impl Lag {
+    fn add(&mut self, came_bytes: u64, usual_bytes_per_s: f64) {
+        self.watches += 1;
+        self.came_bytes += came_bytes;
+        self.usual_bytes += usual_bytes_per_s * WATCH_FOR.as_secs_f64();
+        if self.came_bytes as f64 * TIMES_SLOWER >= self.usual_bytes {
+            *self = Self::default();
+        }
+    }
+
+    fn is_long(&self) -> bool {
+        self.watches >= 2 && self.usual_bytes >= LEAST_LAG_BYTES
+    }
 }
 
 impl Latencies {
@@ -194,8 +215,16 @@ mod tests {
     }
 
     #[test]
-    fn a_body_trickles_only_if_it_is_far_behind_the_others_and_far_from_its_end() {
-        assert!(trickles(4000, 400_000, 1e6));
-        assert!(!trickles(4000, 400_000, 8000.0) && !trickles(4000, 3000, 1e6) && !trickles(0, 1, 0.0));
+    fn a_body_trickles_only_if_it_stays_far_behind_the_others() {
+        let trickles = |came: &[u64], usual_bytes_per_s| {
+            let mut lag = Lag::default();
+            came.iter().any(|&bytes| {
+                lag.add(bytes, usual_bytes_per_s);
+                lag.is_long()
+            })
+        };
+        assert!(trickles(&[4000, 4000], 1e6));
+        assert!(!trickles(&[0, 900_000, 0], 1e6));
+        assert!(!trickles(&[0, 0, 0, 32_000].repeat(100), 8000.0));
     }
 }
