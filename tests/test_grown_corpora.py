@@ -149,9 +149,22 @@ def test_a_listed_shard_that_the_job_began_without_stops_no_addition(up, folder)
     write(folder, shards(0, 2) | splits(train=range(3)))
     job = up(1, "--readers", 2, "--source", f"web={folder}", "--allow-missing-shards")
     job.epoch(0)
-    write(folder, shards(3) | splits(train=range(4)))
+    write(folder, shards(3) | splits(train=range(5)))
+    assert "shard-0004.tar is missing" in refusal("corpus", job.run, "add", f"web={folder}")
+    write(folder, shards(4))
+    assert len(samples(job, change(job, "add", f"web={folder}"))) == 32
+
+
+def test_an_unnumbered_shard_that_the_job_began_without_stops_no_addition(up, folder):
+    def listing(*names):
+        return {".nv-meta/split.yaml": {"split_parts": {"train": [f"{it}.tar" for it in names]}}}
+
+    write(folder, {"a.tar": shard("a")} | listing("a", "b"))
+    job = up(1, "--readers", 2, "--source", f"web={folder}", "--allow-missing-shards")
+    job.epoch(0)
+    write(folder, {"c.tar": shard("c")} | listing("a", "b", "c"))
     added = command("corpus", job.run, "add", f"web={folder}")
-    with bug_shows():
+    with bug_shows(saying="b.tar is missing"):
         assert added.returncode == 0, added.stderr
 
 

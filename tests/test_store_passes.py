@@ -15,7 +15,6 @@ import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until
 from counted_bucket import SHARD_OF, TOKENS, counted_bucket, random_rows, tar_of, write_shards
 from launches import finish, train
-from open_bugs import bug_shows
 from test_shares import small_disk  # noqa: F401
 
 HOSTS, ROW_BYTES = "abcd", 64 << 10
@@ -142,7 +141,8 @@ def test_machines_that_did_not_index_a_job_read_nothing_when_it_resumes(job, sen
     job.store.clear()
     job.launch("--job", "j", "--senders", "auto", hosts=hosts)
     job.train(1)
-    had_senders = HOSTS if senders == "auto" else "a"
+    # A replacement takes the vacant share.
+    had_senders = f"{HOSTS}x" if senders == "auto" else "a"
     assert ["sender" in it.nodes() for it in job.machines] == [host in had_senders for host in hosts]
     # The slice of a machine that was replaced is gone.
     assert job.store.bytes <= (0.3 * job.bytes if "x" in hosts else len(hosts))
@@ -423,5 +423,4 @@ def test_a_relaunch_whose_head_is_new_reads_only_the_lost_share_again(job):
         job.launch("--job", "j", "--senders", "auto", hosts=hosts)
         job.train(epoch)
         finish(job.machines)
-    with bug_shows():
-        assert job.store.bytes <= (1.05 + 1 / len(HOSTS)) * job.bytes
+    assert job.store.bytes <= (1.05 + 1 / len(HOSTS)) * job.bytes
