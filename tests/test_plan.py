@@ -423,6 +423,25 @@ def test_plan_holds_under_the_grid_on_small_disks_for_many_samples():
     assert_plan_holds_for("--workers 8 --readers 16 --samples 104000 --sample-size 500 --disk 8125000")
 
 
+def assert_costs_alike_for_each_sample(job, followed, more):
+    """`job` gives the flags for so many samples. With the `followed` number, `plan` follows every disk in full."""
+    small, large = (ask(f"plan {job(it)} --epochs 4")["link_bytes"] / it for it in (followed, more))
+    with bug_shows():
+        assert large == pytest.approx(small, rel=0.02)
+
+
+def test_plan_holds_for_a_fractional_repeat_of_many_samples():
+    job = "--workers 8 --readers 8 --spare 0 --transport relay --repeat a=1.2 --source a=synthetic:size=1000"
+    assert_costs_alike_for_each_sample(lambda samples: f"{job},samples={samples}", 20_000, 1_000_000)
+
+
+def test_plan_holds_under_the_grid_on_small_disks_for_many_workers():
+    job = "--workers 200 --readers 200 --sample-size 500"
+    assert_costs_alike_for_each_sample(
+        lambda samples: f"{job} --samples {samples} --disk {samples * 25 // 8}", 100_000, 104_000
+    )
+
+
 def test_plan_holds_for_an_uncoded_repeat_in_rounds():
     job = "--workers 4 --readers 8 --scheme uncoded --rounds 2 --spare 0.25 --repeat a=3"
     assert_plan_holds_for(f"{job} --source a=synthetic:samples=400,size=5000 --disk 1800kB")

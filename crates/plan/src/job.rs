@@ -115,12 +115,17 @@ impl JobSpec {
         if self.schedule().is_some() {
             return true;
         }
+        self.step_bytes() > self.sizes.bytes() as f64
+    }
+
+    /// What an epoch's steps send in a job with readers, if disks keep all that they are dealt.
+    pub fn step_bytes(&self) -> f64 {
         let grid = Grid::new(self);
         let sent_bytes = |band: Band| {
             let for_each_row = band.shape().packets().len() as f64 / f64::from(band.shape().rows());
             for_each_row * band.lot().content().weight.times(grid.bytes_of(band)) as f64
         };
-        grid.bands().map(sent_bytes).sum::<f64>() > self.sizes.bytes() as f64
+        grid.bands().map(sent_bytes).sum()
     }
 
     /// About how many samples all readers draw in an epoch.

@@ -27,3 +27,22 @@ Of 60 drawn jobs, the forecast changed in 31. Over `bench`, those were at 0.85 t
 - Three small jobs in rounds under multicast sent 7% more than `plan` says, also with their disks followed. Why was not traced.
 
 **Tests.** `test_plan_holds_for_a_fractional_repeat`, `test_plan_holds_on_small_disks_if_each_sample_is_discarded_at_once`.
+
+## Jobs with too many samples
+
+**Fix.** The first item above is mostly closed. `plan` follows a miniature: an even choice of each source's samples, 1,000 for each worker and at least 32,000, on disks that are smaller in proportion.
+It is used only if its layout sends the same share of the corpus as the job's, within 1%. Below is `plan` over what `bench` sent, in one run each.
+
+| job | before | after |
+|---|---|---|
+| 104,000 samples, 1.25 slices | 1.44 | 1.00 |
+| 300,000 of uneven sizes, a disk of 20 MB | 1.35 | 1.00 |
+| 200,000, 48 readers on 4 workers, 1.8 slices | 1.98 | 0.99 |
+| 300,000, `--repeat` 1.2, no spare | 1.09 | 1.00 |
+| 250,000 of uneven sizes, `--repeat` 1.5, a disk of 24 MB | 1.86 | 1.00 |
+
+**Cost.** A few seconds of a debug build's `plan`, for those jobs only.
+
+**Left.** The miniature is bound by the same million. So jobs of many workers or rounds keep the sums, as did one of 64 workers and 128 readers. So do those with drops or additions.
+
+**Tests.** `test_plan_holds_under_the_grid_on_small_disks_for_many_samples`, `test_plan_holds_for_a_fractional_repeat_of_many_samples`. `test_plan_holds_under_the_grid_on_small_disks_for_many_workers` is expected to fail.

@@ -53,20 +53,21 @@ pub(super) fn plan_epochs(job: &Job, epochs: u32) -> Result<PlannedEpochs, DiskT
     Ok(PlannedEpochs { first: later.remove(0), later, workers_followed: job.members.count() })
 }
 
-/// What each of these epochs sends, in a job with rounds or a `--repeat`. `None` if its disks cannot be followed.
-pub(super) fn traffic_of_legs(job: &Job, epochs: Range<Epoch>) -> Option<Vec<Traffic>> {
-    if !is_sent_by_the_grid(job) || job.spec.has_plain_epochs() {
-        return None;
-    }
+/// Whether the disks can be followed through so many epochs, if the job has so many samples.
+pub(super) fn can_follow(job: &Job, samples: u64, epochs: Epoch) -> bool {
     let least = LEAST_SAMPLES_A_LEG.max(LEAST_SAMPLES_A_WORKER * u64::from(job.members.count()));
-    let most_legs = (MOST_SAMPLES_OF_ALL_LEGS / job.spec.sizes.samples().max(least)) as usize;
-    let routes = Vec::from_iter((0..epochs.end).flat_map(|epoch| routes(job, epoch)).take(most_legs + 1));
-    if routes.len() > most_legs {
+    let most_legs = (MOST_SAMPLES_OF_ALL_LEGS / samples.max(least)) as usize;
+    is_sent_by_the_grid(job) && (0..epochs).flat_map(|epoch| routes(job, epoch)).nth(most_legs).is_none()
+}
+
+/// What the streams and fetches of each of these epochs send. `None` if the disks cannot be followed.
+pub(super) fn traffic_of_legs(job: &Job, epochs: Range<Epoch>) -> Option<Vec<Traffic>> {
+    if !can_follow(job, job.spec.sizes.samples(), epochs.end) {
         return None;
     }
     let mut disks = Disks::new(job);
-    let mut all = Vec::from_iter((0..epochs.end).map(|epoch| orders(job, epoch)));
-    for route in routes {
+    let mut all = vec![Traffic::default(); epochs.end as usize];
+    for route in (0..epochs.end).flat_map(|epoch| routes(job, epoch)) {
         let sum = &mut all[route.epoch as usize];
         *sum = *sum + disks.advance(route).ok()?.0;
     }

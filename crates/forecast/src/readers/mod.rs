@@ -4,6 +4,7 @@
 mod advice;
 mod followed;
 mod keeping;
+mod miniature;
 mod room;
 mod stream;
 
@@ -46,7 +47,10 @@ pub(crate) fn plan_epochs(job: &Job, epochs: u32, effort: Effort) -> Result<Plan
     let epochs = settled..settled + Epoch::from(epochs);
     let repeats = grid.lots().iter().any(|lot| lot.content().weight > Weight::ONE);
     let follows = effort == Effort::Thorough && (repeats || room.kept_share() < 1.0);
-    let counted = follows.then(|| followed::traffic_of_legs(job, epochs.clone())).flatten();
+    let in_full =
+        || (!job.spec.has_plain_epochs()).then(|| followed::traffic_of_legs(job, epochs.clone()))?;
+    let counted =
+        follows.then(|| in_full().or_else(|| miniature::traffic_of_legs(job, epochs.clone()))).flatten();
     let bands = Bands { job, grid, dealing, room };
     Ok(PlannedEpochs {
         later: bands.of_epochs(epochs, counted.as_deref()),
@@ -110,7 +114,8 @@ impl Bands<'_> {
             traffic = traffic + self.stream(&ticks) + self.plain(&stretches, 1.0, unkept);
             written_bytes = ticks.iter().map(|it| self.written_bytes(it)).sum();
         }
-        let (traffic, share) = (counted.unwrap_or(traffic), self.room.greatest_share());
+        let (traffic, share) =
+            (counted.map_or(traffic, |it| orders(job, epoch) + it), self.room.greatest_share());
         let load = Load {
             link: traffic.link,
             port: traffic.port,
