@@ -424,7 +424,7 @@ def test_plan_holds_under_the_grid_on_small_disks_for_many_samples():
 
 
 def assert_costs_alike_for_each_sample(job, followed, more):
-    """`job` gives the flags for so many samples. With the `followed` number, `plan` follows every disk in full."""
+    """`job` gives the flags for so many samples. With `followed` of them, `plan` follows disks in full."""
     small, large = (ask(f"plan {job(it)} --epochs 4")["link_bytes"] / it for it in (followed, more))
     with bug_shows():
         assert large == pytest.approx(small, rel=0.02)
