@@ -142,6 +142,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [A new job with no name](a-new-job-with-no-name.md)
 - [A quorum outlasts one machine](a-quorum-outlasts-one-machine.md)
 - [No greeting grows with the job](no-greeting-grows-with-the-job.md): what a thousand machines cost their head
+- [Shares last, and one machine asks](shares-last-and-one-machine-asks.md): how a launch deals its automatic senders
 - [What a launch cannot tell](what-a-launch-cannot-tell.md)
 - [What new machines and a cut-off worker cannot know](what-new-machines-cannot-know.md)
 - [A job's changes are united, and not outranked](changes-are-united.md)
@@ -195,6 +196,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Vetting is a crate of its own, and modules import in one direction](vetting-is-a-crate-of-its-own.md)
 - [Views](views.md)
 - [Only `index` writes a manifest](only-index-writes-a-manifest.md)
+- [A job's places, while links move](a-jobs-places.md)
 - [One door to the manifest's place](one-door-to-the-manifests-place.md)
 - [Takedowns](takedowns.md)
 - [One test for the same sample](one-test-for-the-same-sample.md)

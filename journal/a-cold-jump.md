@@ -21,5 +21,21 @@ It is [the shrink of any release](three-steps-back.md#the-cold-epoch), and not o
 |---|---|
 | hand the slice over while samples move | Not built. Trainers would read stale places, and a file could still be over its budget when an epoch begins |
 | more slack | Not built. It costs earlier copies, which refill a lost worker, and helps only slices of few samples |
+| hand a short slice over before the next plan, as a slice of 20,000 samples is | Not built. The move would go on under the trainers, whose reads of those samples then wait for it |
+| write no coming sample beyond the next budget, and cut off what lies there | Not built. The store would need a second limit, and the copies that are cut off are those that refill a lost worker |
 
 So nothing was changed.
+
+## On a quiet machine
+
+Eight workers had slices of 200 MB, in samples of about 1 MB. These are the seconds of a cold jump, in three alternating runs of 0.4.0 and `7d75c460`.
+
+| sizes | 0.4.0 | now | the medians' ratio |
+|---|---|---|---|
+| equal | 0.822, 0.795, 0.809 | 0.693, 0.700, 0.741 | 0.87 |
+| uneven | 0.928, 1.013, 0.982 | **1.277, 1.365, 1.305** | **1.33** |
+
+So the step back is real, and about 0.3 s at this size. A job's first plan reserves the whole budget, so the slack begins only with each worker's first shrink. Early jumps meet most of those.
+
+The design to try next keeps the file short of the budget from the first plan on, by three standard deviations of a slice's weight and an eighth of a slice at most. With 200 samples a slice and a sigma of 0.5, a plan would then shrink a file
+under once in a hundred, where an early one now does a third of the time (computed). It costs such jobs a ninth of their earlier copies. The first plan would have to know the transport, and the spread of the sizes. It was not built.

@@ -219,6 +219,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A saved dataset trained on its other splits](corpus/a-saved-dataset-trained-on-its-other-splits.md)
 - [The advice to exclude a denied README was refused too](corpus/the-advice-to-exclude-a-denied-readme-was-refused.md)
 - [`--train-on` made data of token files' indexes](corpus/train-on-made-data-of-token-indexes.md)
+- [Repairs read the store without end](corpus/repairs-read-the-store-without-end.md)
 
 ## Additions, drops and manifests
 
@@ -227,6 +228,9 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Without conditional writes, one job's drop overwrote another's](changes/one-drop-overwrote-another.md)
 - [A row that was down by its bytes returned under other columns](changes/a-row-that-was-down-by-its-bytes-returned.md)
 - [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
+- [An addition brought a renamed row back](changes/an-addition-brought-a-renamed-row-back.md)
+- [Each reader had its own idea of where a link had led](changes/each-reader-had-its-own-places.md)
+- [Views and added manifests were not found through a link](changes/two-names-were-not-followed-through-links.md)
 - [The marks of new bytes stopped a job on an older manifest](changes/marks-of-new-bytes-stopped-an-older-job.md)
 - [A takedown through a folder's link missed the running job](changes/a-takedown-through-a-folders-link-missed-the-job.md)
 - [Only a master's memory knew where a link had led](changes/only-a-masters-memory-knew-where-a-link-led.md)
@@ -335,6 +339,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Followers stayed with a master whose name had moved](masters/a-moved-address.md)
 - [A restarted node stayed with another job's master](masters/a-node-stayed-with-another-job.md)
 - [Silent masters were called in turn](masters/silent-masters-were-called-in-turn.md)
+- [Silence counted over a master's short pause](masters/silence-counted-over-a-short-pause.md)
 - [Welcomes carried the drops](masters/welcomes-carried-the-drops.md)
 - [Automatic additions were an operator's](masters/automatic-additions-were-an-operators.md)
 - [A former leader stayed blocked](masters/a-former-leader-stayed-blocked.md)
@@ -410,6 +415,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 ## Launches
 
+- [Replaced machines never became senders](launches/replaced-machines-never-sent.md)
+- [Seven seconds of throttling cost a relaunch its senders](launches/throttling-cost-a-launch-its-senders.md)
+- [A restart of the head dismissed all senders](launches/a-new-head-dismissed-all-senders.md)
+- [Machines forgot their shares](launches/machines-forgot-their-shares.md)
+- [Every automatic sender listed the corpus](launches/every-sender-listed-the-corpus.md)
+- [A new head or master read the whole store for a manifest that others had](launches/a-manifest-was-made-again.md)
 - [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)
@@ -526,6 +537,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A voucher of another job passed wrong bytes](workers/a-voucher-of-another-job.md)
 - [A wiped worker could not see its trainers](workers/a-wiped-worker-could-not-see-its-trainers.md)
 - [Long keys brought a needless repack](workers/long-keys-brought-a-needless-repack.md)
+- [A file with no spare stayed short of its slice](workers/a-file-stayed-short-of-its-slice.md): a hang after a wipe
 - [Long keys took the spare of short rows](workers/long-keys-took-the-spare.md)
 - [Rounds that fitted neither the disk nor the reads](workers/rounds-that-did-not-fit.md)
 - [After any drop, a restart threw the next epoch away](workers/an-old-drop-cost-what-had-come-ahead.md)
@@ -565,6 +577,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [A read waited for ever behind a refill with no room](transports/a-read-waited-behind-a-refill-with-no-room.md)
+- [Repeats were fetched though the master was back](transports/repeats-were-fetched-though-the-master-was-back.md)
+- [Idle senders kept the cap](transports/idle-senders-kept-the-cap.md)
+- [A slow sender kept its segments](transports/a-slow-sender-kept-its-segments.md)
+- [A full link made a sender look slow](transports/a-full-link-made-a-sender-look-slow.md)
+- [A fetch sent what had come](transports/a-fetch-sent-what-had-come.md)
 - [Patience with reads never lapsed](transports/patience-with-reads-never-lapsed.md)
 - [A sender whose bursts waited was taken for dead](transports/a-waiting-sender-was-taken-for-dead.md)
 - [An early start that lacked only its repeats cost another pass](transports/an-early-start-that-lacked-only-its-repeats.md)

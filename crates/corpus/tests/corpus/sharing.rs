@@ -385,3 +385,30 @@ fn sources_of_one_file_each_are_staged_by_all_senders() {
         }
     });
 }
+
+#[test]
+fn repairs_that_come_in_every_epoch_end_by_paying_for_mirrors() {
+    in_s3(|corpus| {
+        put_shards(&corpus, "tar", |it| it);
+        let senders = senders(&corpus, 1);
+        let manifest = index_by(&senders[0], &corpus).unwrap();
+        let folder = &senders[0].staging;
+        copies_in(folder).iter().for_each(|it| fs::remove_file(it).unwrap());
+        let opened =
+            open_among(Some(&senders[0].sharing), &corpus.location, manifest.clone(), folder).unwrap();
+        let repair_all = |times| {
+            opened.expect_reads(Demand::Few);
+            for label in labels(&manifest).iter().flat_map(|it| vec![it; times]) {
+                assert_eq!(blake3::hash(&read(&*opened, label).unwrap()), label.hash);
+            }
+        };
+        repair_all(3);
+        assert_eq!(copies_in(folder).len(), 0);
+        repair_all(1);
+        let began = std::time::Instant::now();
+        while copies_in(folder).len() < SHARDS {
+            assert!(began.elapsed().as_secs() < 300, "no mirrors are made");
+            thread::sleep(std::time::Duration::from_millis(10));
+        }
+    });
+}
