@@ -256,7 +256,7 @@ impl Launch {
         } else if is_on_new_machines && !keeps_changes && self.args.job.grid.key().is_some() {
             logging::warning(
                 "no machine has a record of this job, and it has no --manifest or --etcd, so any earlier `reshuffle \
-                 corpus add` or `drop` is forgotten; repeat those before it trains",
+                 corpus add` or `drop` is forgotten; repeat those, since every epoch until then is without them",
             );
         }
     }
