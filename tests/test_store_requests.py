@@ -206,6 +206,16 @@ def test_only_the_rest_of_a_reply_that_trickles_is_asked_for_again(stored, tmp_p
         assert dict(corpus.items()) == stored.samples
 
 
+def test_a_400_that_has_no_body_to_explain_it_is_asked_about(stored, tmp_path):
+    def throttle_a_few(request):
+        return refusals.pop() if refusals and request.path.startswith("/bucket/0.tar") else None
+
+    stored.use_shards("tar", [1])
+    refusals, stored.store.answer = [error(400, "ThrottlingException")] * 3, throttle_a_few
+    done = run_reshuffle("index", "s3://bucket/0.tar", "--manifest", tmp_path / "manifest")
+    assert (done.returncode, refusals) == (0, []), done.stderr
+
+
 def test_a_page_in_answer_to_an_upload_is_waited_out(stored, monkeypatch):
     def maintenance(request):
         return pages.pop() if pages and request.command == "PUT" else None

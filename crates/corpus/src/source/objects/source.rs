@@ -166,10 +166,22 @@ impl Objects {
         }
     }
 
-    async fn ask_for_headers(&self, object: &Path) -> Result<GetResult, Failure> {
-        let options = GetOptions { head: true, ..Default::default() };
-        let wanted = || Some(Wanted::object(object, &options));
-        self.retrier.ask_for(wanted, || self.client.objects.get_opts(object, options.clone())).await
+    /// A bucket's answer to a HEAD has no body, and so no code that says whether a 400 will pass. That to a GET has.
+    pub(super) async fn ask_for_headers(&self, object: &Path) -> Result<GetResult, Failure> {
+        let ask = async |options: GetOptions| {
+            let wanted = || Some(Wanted::object(object, &options));
+            self.retrier.ask_for(wanted, || self.client.objects.get_opts(object, options.clone())).await
+        };
+        let head = || GetOptions { head: true, ..Default::default() };
+        match ask(head()).await {
+            Err(Failure { status: Some(400), .. }) if !self.store.is_web() => {}
+            reply => return reply,
+        }
+        match ask(GetOptions { range: Some((0..1).into()), ..Default::default() }).await {
+            // An empty object has no first byte.
+            Err(Failure { status: Some(416), .. }) => ask(head()).await,
+            reply => reply,
+        }
     }
 
     async fn is_marker(&self, path: &[u8]) -> Result<bool, CorpusError> {
@@ -198,7 +210,7 @@ impl Objects {
                 }
                 Err(_) => return Ok(None),
             };
-            let served = self.retrier.ask(|| self.client.objects.head(known)).await;
+            let served = self.ask_for_headers(known).await;
             served.map_err(|failure| failure.about(self.location.to_string(), self.store))?;
             let is_the_first = self.unanswered.lock().unwrap().is_empty();
             match pauses.next().filter(|&(count, _)| is_the_first || count < PAUSES_AFTER_A_FAILED_FILE) {
@@ -224,7 +236,7 @@ impl Objects {
         let mut hides_what_it_lacks =
             is_denied(&Self { only: None, ..self.clone() }.look_for(&made_up).await);
         if let Some(known) = self.known_object.get() {
-            let served = self.retrier.ask(|| self.client.objects.head(known)).await;
+            let served = self.ask_for_headers(known).await;
             hides_what_it_lacks &= served.is_ok();
         }
         match self.look_for(path).await {
@@ -502,7 +514,7 @@ impl Source for Objects {
 
     fn written_at(&self, path: &[u8], _: FileTime) -> Result<SystemTime, CorpusError> {
         let object = self.object(path)?;
-        let meta = block_on(self.retrier.ask(|| self.client.objects.head(&object)));
+        let meta = block_on(self.ask_for_headers(&object)).map(|reply| reply.meta);
         Ok(meta.map_err(|failure| failure.about(self.name(path), self.store))?.last_modified.into())
     }
 
