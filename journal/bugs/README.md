@@ -577,6 +577,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [A sender that drained its queues was taken for slow](transports/a-sender-that-drained-its-queues-was-slow.md)
 - [A read waited for ever behind a refill with no room](transports/a-read-waited-behind-a-refill-with-no-room.md)
 - [Repeats were fetched though the master was back](transports/repeats-were-fetched-though-the-master-was-back.md)
 - [Idle senders kept the cap](transports/idle-senders-kept-the-cap.md)

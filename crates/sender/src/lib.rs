@@ -494,6 +494,7 @@ impl Sender {
             address: self.transport.address(),
             uses_its_rate: self.transport.uses_its_rate(),
             stream_bytes: self.stream_bytes,
+            delivered_bytes: self.transport.delivered_bytes(),
             unreported_segments: self.stream.unreported_segments(),
             problem: self
                 .read_errors
@@ -518,6 +519,7 @@ impl Sender {
         self.last_report.store_busy_ms = report.store_busy_ms;
         self.last_report.unreported_segments = report.unreported_segments;
         self.last_report.waits_for_a_plan = report.waits_for_a_plan;
+        self.last_report.delivered_bytes = report.delivered_bytes;
         self.last_report.waits_for_reads = report.waits_for_reads;
         if let (Some(last), Some(offer)) = (&mut self.last_report.file_order, &report.file_order) {
             last.in_memory = offer.in_memory;

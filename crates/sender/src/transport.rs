@@ -118,6 +118,11 @@ pub trait Transport {
     /// Closes all its links, since another transport takes its place.
     fn shut_down(&mut self, out: &mut Outbox);
 
+    /// What workers have acknowledged so far, where a stream may go in file order.
+    fn delivered_bytes(&self) -> u64 {
+        0
+    }
+
     /// Whether it has lately sent as fast as its share of the cap allows, if it has one.
     fn uses_its_rate(&self) -> bool {
         false

@@ -257,6 +257,10 @@ impl Transport for UnicastTransport {
         }
     }
 
+    fn delivered_bytes(&self) -> u64 {
+        self.links.workers.delivered_bytes
+    }
+
     fn uses_its_rate(&self) -> bool {
         self.held_back_at.is_some()
     }

@@ -447,6 +447,9 @@ pub struct SenderReport {
     /// The sender's stream has reads under way and nothing to send, so it is not the link that holds it up.
     #[serde(default)]
     pub waits_for_reads: bool,
+    /// Under peers: the bytes that workers have acknowledged since it started.
+    #[serde(default)]
+    pub delivered_bytes: u64,
     #[serde(default)]
     pub store: crate::status::StoreTraffic,
     /// For how many of its milliseconds some read of the store was under way.

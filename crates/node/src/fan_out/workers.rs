@@ -68,6 +68,8 @@ pub struct Workers {
     long_since: Option<Time>,
     /// Whether a worker's fetch is open. The caller keeps it up to date.
     pub serves_fetches: bool,
+    /// What all workers have acknowledged so far.
+    pub delivered_bytes: u64,
     /// As of the last check.
     is_congested: bool,
     active: usize,
@@ -133,6 +135,7 @@ impl Workers {
             patience: None,
             long_since: None,
             serves_fetches: false,
+            delivered_bytes: 0,
             is_congested: false,
             active: 0,
             long_queues: 0,
@@ -234,6 +237,7 @@ impl Workers {
     /// Takes a worker's word that it has dealt with `bytes` in all, as far as that can be true.
     pub fn consumed(&mut self, now: Time, link: LinkId, bytes: u64) {
         if let Some(worker) = self.queues.get_mut(&link).filter(|worker| bytes > worker.consumed_bytes) {
+            self.delivered_bytes += bytes.min(worker.sent_bytes) - worker.consumed_bytes;
             worker.consumed_bytes = bytes.min(worker.sent_bytes);
             worker.moved_at = now;
             worker.lag.acknowledged(now, worker.consumed_bytes);

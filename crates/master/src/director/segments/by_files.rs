@@ -55,6 +55,8 @@ struct Speed {
     bytes: u64,
     /// Ranges that share a port all end together, so a sender may read for long before it has anything to send.
     store_bytes: u64,
+    /// And it may then queue them all at once, and send for long.
+    delivered_bytes: u64,
     /// Over the last whole measurement.
     bytes_per_s: Option<f64>,
 }
@@ -65,7 +67,8 @@ impl Speed {
     }
 
     fn over(&self, time: Duration) -> f64 {
-        self.bytes.max(self.store_bytes) as f64 / time.as_secs_f64().max(f64::MIN_POSITIVE)
+        self.bytes.max(self.store_bytes).max(self.delivered_bytes) as f64
+            / time.as_secs_f64().max(f64::MIN_POSITIVE)
     }
 }
 
@@ -87,6 +90,8 @@ impl SegmentScheduler {
         let (ByFiles { speeds, store_paces, .. }, bytes) = (&mut self.by_files, report.store.bytes);
         if let Some(speed) = speeds.get_mut(&sender) {
             speed.store_bytes = speed.store_bytes.saturating_add(bytes.saturating_sub(last.store.bytes));
+            let delivered = report.delivered_bytes.saturating_sub(last.delivered_bytes);
+            speed.delivered_bytes = speed.delivered_bytes.saturating_add(delivered);
         }
         if bytes >= LEAST_TIMED_BYTES {
             store_paces.insert(sender, bytes as f64 * 1e3 / report.store_busy_ms.max(1) as f64);
@@ -288,8 +293,9 @@ mod tests {
     }
 
     /// The first sender has its part on its disk, and sends that at once. The second reads, and sends nothing for 10 s.
-    /// Returns whether that is taken for slow, if the store serves the two so many bytes a second.
-    fn is_a_reader_slow(paces: [u64; 2]) -> bool {
+    /// Returns whether that is taken for slow, if the store serves the two so many bytes a second. Or else the second only
+    /// `delivers` so many, of what it has queued.
+    fn is_a_reader_slow(paces: [u64; 2], delivers: u64) -> bool {
         let offer = |own: Range<u32>| FileOrderOffer {
             line_up: LineUpId(1),
             holders: 2,
@@ -301,6 +307,7 @@ mod tests {
         let report = |pace: u64, tenths: u64| SenderReport {
             store: StoreTraffic { bytes: pace * tenths / 10, requests: 1 },
             store_busy_ms: 100 * tenths,
+            delivered_bytes: delivers * tenths / 10,
             ..Default::default()
         };
         let (senders, offers) = ([LinkId(0), LinkId(1)], [0..24, 24..1024].map(offer));
@@ -320,7 +327,15 @@ mod tests {
 
     #[test]
     fn a_sender_that_reads_is_slow_only_if_the_store_serves_another_much_faster() {
-        assert_eq!([[5_000_000, 5_000_000], [5_000_000, 500_000]].map(is_a_reader_slow), [false, true]);
+        assert_eq!(
+            [[5_000_000, 5_000_000], [5_000_000, 500_000]].map(|it| is_a_reader_slow(it, 0)),
+            [false, true]
+        );
+    }
+
+    #[test]
+    fn a_sender_that_drains_its_queues_is_slow_only_if_its_port_is() {
+        assert_eq!([5_000_000, 500_000].map(|it| is_a_reader_slow([5_000_000, 0], it)), [false, true]);
     }
 
     #[test]
