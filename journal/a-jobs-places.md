@@ -17,7 +17,7 @@ There were four answers to "where are this job's files": each reader's own memor
 
 3. The job's home is where its links last led to its manifest. A look fails unless the manifest is there. When the home changes, the master writes the job's changes, added manifests and highest epoch there.
 
-A move compares the new place with all former ones, in one check. The master alone keeps the trail, so `slice`, `corpus` and `--replace` get it from there.
+A move compares the new place with all former ones, in one check, and ends the trail. Another name for the same place keeps it. The master alone keeps the trail, so `slice`, `corpus` and `--replace` get it from there.
 
 | option | why not |
 |---|---|
@@ -28,7 +28,7 @@ A move compares the new place with all former ones, in one check. The master alo
 | Write them there as the job's own changes | That ties its name to its settings, and fails for ever on a read-only share |
 | Wait for an earlier place that has gone | Deleting the old folder is the usual end of such a switch |
 
-**A wrong guess** was that a place with no manifest says nothing. `mv` of the manifest alone leaves the takedowns behind.
+**Wrong guesses.** That a place with no manifest says nothing: `mv` of the manifest alone leaves the takedowns behind. And that any change of name may end the trail, once it is checked. The random lives of a manifest then found two errors that advised each other's lines, for a job that needed the name of its manifest with a suffix.
 
 **Cost,** not timed. While a link has led to several places, each look opens the manifest at each earlier one. One that cannot be read holds the job up, also after a restart. A link to the file that has moved on used to stop the job over a key with other bytes, and now warns, as a folder's link did.
 

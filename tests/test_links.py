@@ -66,25 +66,37 @@ def bring_along(path: Path, copy: Path) -> None:
 
 
 @of_a_folder
-@pytest.mark.parametrize("is_declared", [False, True])
 def test_a_move_leaves_no_takedown_where_a_link_led_before_a_copy(
     keys_in: KeysIn,
     refusal_of: RefusalOf,
+    tmp_path: Path,
     samples: Samples,
     path: Path,
     take_down: TakeDown,
     link: Link,
     copy: Path,
-    is_declared: bool,
 ) -> None:
     gone, *rest = samples
     keys_in(0, "--manifest", link.given)
     take_down(link.given, [gone])
     link.point_at(copy)
-    line = ["--manifest", copy, *["--moved-from", link.given] * is_declared]
+    new = shutil.copytree(copy.parent, tmp_path / "new") / "job"
+    line = ["--manifest", new, "--moved-from", link.given]
     assert f"are taken down from {path}" in refusal_of(*line)
-    bring_along(path, copy)
+    bring_along(path, new)
     assert keys_in(1, *line) == set(rest)
+
+
+def test_another_name_for_a_links_target_keeps_the_earlier_places(
+    keys_in: KeysIn, samples: Samples, path: Path, take_down: TakeDown, link: Link, copy: Path
+) -> None:
+    early, late, *rest = samples
+    keys_in(0, "--manifest", link.given)
+    take_down(path, [early])
+    link.point_at(copy)
+    assert keys_in(1, "--manifest", copy) == {late, *rest}
+    take_down(path, [late])
+    assert keys_in(2, "--manifest", copy) == set(rest)
 
 
 @of_a_folder

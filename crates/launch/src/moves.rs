@@ -67,7 +67,7 @@ impl LaunchFlags {
                 .map_err(|error| failure_of(&error))
         };
         let drops_at = |place: &ManifestPlace| {
-            let mut takedowns = Takedowns::beside(place);
+            let mut takedowns = Takedowns::beside(former.leading_to(place));
             let read = takedowns.catch_up().and_then(|()| ChangesOfJob::beside(place, job).catch_up());
             read.map_err(|error| failure_of(&error)).and_then(|()| drops_of(&takedowns))
         };

@@ -137,6 +137,12 @@ impl<E: Kind> Series<E> {
         })
     }
 
+    /// The names beside which any files lie.
+    pub fn whereabouts(&self) -> String {
+        let with_some = self.names.iter().filter(|it| !it.files.is_empty());
+        Vec::from_iter(with_some.map(|it| it.manifest.to_string())).join(" and ")
+    }
+
     pub fn at(&mut self, name: usize) -> &mut ChangeFiles<E> {
         &mut self.names[name]
     }

@@ -9,7 +9,7 @@ use std::path;
 use reshuffle_corpus::{CorpusError, Manifest, Patience};
 use reshuffle_wire::status::Status;
 
-use crate::pinning::ManifestPlace;
+use crate::{moves::objection_to_line, pinning::ManifestPlace};
 
 #[derive(Clone)]
 pub struct Course {
@@ -59,6 +59,17 @@ impl Course {
         match status.spec.as_ref().filter(|_| is_recorded) {
             Some(spec) => Self::of_job(given, &status.trail, &status.corpus.manifest, spec.corpus),
             None => given.into(),
+        }
+    }
+
+    /// The job's course once its line has this `place`. Another name for the same place is no move, and keeps the trail.
+    #[must_use]
+    pub fn leading_to(&self, place: &ManifestPlace) -> Self {
+        let is_a_move = !matches!(objection_to_line(&self.given, Some(place), None), Ok(None));
+        Self {
+            given: place.clone(),
+            trail: if is_a_move { Vec::new() } else { self.trail.clone() },
+            ..self.clone()
         }
     }
 

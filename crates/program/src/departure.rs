@@ -149,7 +149,7 @@ impl Move {
         let left = if !takedowns.is_empty() && !drops.has_all_of(&drops_of(&takedowns)?) {
             format!("samples of this job are taken down from {}", takedowns.whereabouts())
         } else if changes.go_beyond(place, drops, &self.paths).map_err(|it| failure_of(&it))? {
-            format!("this job has added or dropped samples beside {home}")
+            format!("this job has added or dropped samples beside {}", changes.files.whereabouts())
         } else if changes.may_be_meant(place).map_err(|it| failure_of(&it))? {
             return Err(LookFailure::Refused(format!(
                 "a job with this name or these settings has added or dropped samples beside {home}, and this line would \

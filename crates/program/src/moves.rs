@@ -37,7 +37,7 @@ pub fn objection_to_line(
 
 /// What the change files beside one manifest have of a job that moves.
 pub struct ChangesOfJob<'a> {
-    files: Series,
+    pub files: Series,
     job: &'a Departure,
 }
 

@@ -124,10 +124,8 @@ impl Takedowns {
         Ok(())
     }
 
-    /// The names beside which some lie.
     pub fn whereabouts(&self) -> String {
-        let with_some = self.places.iter().filter(|it| it.entries().next().is_some());
-        Vec::from_iter(with_some.map(|it| it.manifest.to_string())).join(" and ")
+        self.places.whereabouts()
     }
 
     fn names(&self) -> Vec<ManifestPlace> {

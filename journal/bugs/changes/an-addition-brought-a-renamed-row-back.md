@@ -6,6 +6,6 @@
 
 **Cause.** Only `index` read such a file the former way. And `corpus add` did not know the job's place by a manifest that was set aside there.
 
-**Fix.** `corpus add` marks the source's rows as `index` does, before the job takes them.
+**Fix.** `corpus add` marks the source's rows as `index` does, before the job takes them. It cannot see whether the former file has gone, so the row is also down in an exact copy of that file in another partition.
 
 **Test.** `test_an_added_row_is_down_though_its_file_has_a_new_name_and_reading` in `tests/test_same_sample.py`.

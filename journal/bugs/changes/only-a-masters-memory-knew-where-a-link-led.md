@@ -10,6 +10,6 @@
 
 To store the resolved path as the `home` would have been shorter. But a job must also follow a link that is pointed at a copy, and every line with the link would have needed `--moved-from`.
 
-**Left.** The trail begins anew when the job's `--manifest` changes.
+[One function](../../a-jobs-places.md) has since replaced these rules.
 
 **Tests.** `test_a_running_job_keeps_to_its_manifest_when_its_link_moves_on` and the next in `tests/test_side_files.py`.

@@ -90,21 +90,22 @@ impl Shared {
             ManifestPlace::recorded_as(place).ok_or_else(unusable)
         };
         let place = look.place.as_ref().map(parse).transpose()?;
-        let home = look.leaves.as_ref().map(|it| parse(&it.home)).transpose()?;
-        home.iter().try_for_each(|home| self.moving.check_the_line(home, place.as_ref()))?;
-        let course =
-            place.as_ref().map(|it| Course::of_job(it, &look.trail, &self.own_manifest, look.corpus));
-        let running = look.running.take().filter(|_| home.is_none());
-        let of_namesakes =
-            course.clone().zip(running).map(|(course, job)| self.namesakes.begin_a_look(course, job));
+        let course_at = |given, trail| Course::of_job(&given, trail, &self.own_manifest, look.corpus);
+        let former = look.leaves.as_ref().map(|it| Ok(course_at(parse(&it.home)?, &it.trail))).transpose()?;
+        former.iter().try_for_each(|it| self.moving.check_the_line(&it.given, place.as_ref()))?;
+        let course = place.as_ref().map(|place| match &former {
+            Some(former) if look.trail.is_empty() => former.leading_to(place),
+            _ => course_at(place.clone(), &look.trail),
+        });
+        let running = course.clone().zip(look.running.take().filter(|_| former.is_none()));
+        let of_namesakes = running.map(|(course, job)| self.namesakes.begin_a_look(course, job));
         let mut drops =
             course.as_ref().map(|course| self.read(course, look)).transpose()?.unwrap_or_default();
-        if let Some((home, job)) = home.as_ref().zip(look.leaves.as_ref()) {
-            let former = Course::of_job(home, &job.trail, &self.own_manifest, look.corpus);
-            let drops_of = |theirs: &Takedowns| self.drops(theirs, course.as_ref().unwrap_or(&former), look);
-            self.moving.check_nothing_stays(&former, place.as_ref(), job, &drops, drops_of)?;
+        if let Some((former, job)) = former.as_ref().zip(look.leaves.as_ref()) {
+            let drops_of = |theirs: &Takedowns| self.drops(theirs, course.as_ref().unwrap_or(former), look);
+            self.moving.check_nothing_stays(former, place.as_ref(), job, &drops, drops_of)?;
             if !self.moving.is_from_a_silent_place() {
-                place.iter().try_for_each(|place| carry_the_highest_epoch(&former, place, job))?;
+                place.iter().try_for_each(|place| carry_the_highest_epoch(former, place, job))?;
             }
         }
         drops.take_in(of_namesakes.map(|it| it()).unwrap_or_default());
@@ -117,7 +118,7 @@ impl Shared {
         let mut reading =
             idle.unwrap_or_else(|| Reading { of, takedowns: Takedowns::beside(course.clone()), drops: None });
         let Reading { takedowns, drops: known, .. } = &mut reading;
-        look.original = Some(takedowns.manifest().to_string());
+        (look.original, look.trail) = (Some(takedowns.manifest().to_string()), course.trail.clone());
         let outcome =
             takedowns.catch_up_along(&mut look.trail).map_err(|error| failure_of(&error)).and_then(|()| {
                 let same = known.take().filter(|it| it.0 == takedowns.version());
