@@ -14,7 +14,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bugs/corpus/faults-that-only-a-neighbour-shows.md). |
 | `test_a_dropped_sample_is_overwritten_in_place_in_an_earlier_releases_copy` | btrfs [turns copy on write off only for an empty file](bugs/security/staged-samples-stayed-on-btrfs.md#copies-of-earlier-releases). |
 | `test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks` | [Nothing says that the job has begun](bugs/upgrades/an-old-job-on-new-disks-looks-new.md). |
-| `test_a_listed_shard_that_the_job_began_without_stops_no_addition` | [The whole place is checked](bugs/changes/old-shards-stopped-an-addition.md#what-is-left). |
 | `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. [Only a key for each worker would tell them apart](what-the-guards-leave-open.md). |
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
 | `test_a_manifest_does_not_keep_the_key_of_a_dropped_sample` | A job's id rests on its manifest's digest, which [covers every key and hash](a-dropped-key-stays-dropped.md). |
@@ -44,7 +43,6 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_cut_frees_room_that_an_earlier_release_reserved_on_btrfs` | btrfs [frees only whole extents](bugs/workers/a-cut-freed-nothing-on-btrfs.md). |
 | `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | To lay those files out anew [takes a free block](bugs/workers/no-save-on-a-full-btrfs.md). |
 | `test_replace_goes_ahead_though_another_versions_job_has_a_dead_launchs_port` | [Another version's answer names no job](bugs/upgrades/replace-waits-for-another-versions-job.md). No fix was tried. |
-| `test_a_launch_begins_again_on_a_full_btrfs` | [It waits for room to post its address](bugs/masters/no-restart-on-a-full-btrfs.md). No fix was tried. |
 | `test_a_job_with_no_spare_goes_on_after_a_drop_on_a_full_disk` | The worker [gives back room that it may not take again](bugs/workers/a-drop-stops-a-job-on-a-full-disk.md). |
 | `test_many_reads_of_repeats_leave_the_link_to_an_early_starts_stream` | All awaited repeats are fetched. [To fetch fewer starved the loaders](bugs/transports/many-reads-of-repeats-took-the-link.md). |
 | `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says` | [Reads run ahead of the rounds](small-rounds-of-a-mixture.md), which then fetch the same samples. |
@@ -52,29 +50,17 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_plan_holds_for_an_uncoded_repeat_in_rounds` | [Its disks are not followed](bugs/forecasts/uncoded-repeats-in-rounds-were-not-foretold.md). |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bugs/forecasts/a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
 | `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. [A trial of the first failed](a-dropped-key-stays-dropped.md). |
-| `after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought` | A hurried fetch is not cut down to the samples that the worker still lacks. |
-| `a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender` | A relay counts the time for which the stream fills a sender's window against that sender's speed. It showed in 75 of 200 courses of one job. |
 | `a_worker_that_is_behind_and_has_to_fetch_keeps_the_next_stream` | A fetch's answer comes behind the next stream on the same link, so the worker [reads past that](running-on.md#the-design). It then cost 11% more than the same damage with no delay. No fix was tried. |
 | `bursts_that_are_taken_back_from_a_relay_count_as_link_bytes` | A relay counts a burst only as it passes it on, and [its lag](credits-from-relays.md#the-design) is that of its median worker. It showed in 4 of about 8,000 simulated jobs with slow ports. No fix was tried. |
-| `a_sender_that_has_all_of_a_pass_gets_the_whole_cap` | `LEAST_WEIGHT` leaves each an eighth of the busiest one's share, for fetches. Reads then waited up to 62 ms longer than the judge allows. No fix was tried. |
 | `a_read_that_has_waited_for_its_round_is_left_to_the_stream` | Five workers each fetched the first sample of the last round, for which a `Locate` was waiting, as they turned to that round. It was traced no further. |
-| `test_one_file_that_only_all_disks_together_can_hold_is_read_once` | A file has one holder, and [a mirror is a whole file](mirrors-that-give-way.md). |
 | `test_scattered_samples_are_read_in_ranges_with_no_room_for_mirrors` | Workers fetch those samples by id, and [only mirrors turn that into ranges](the-store-in-a-whole-life.md#what-is-left). |
 | `test_a_late_change_sends_no_sample_again_that_a_peer_holds` | A sample's keeper is [found by the present mixes](mixes.md#what-is-left). No fix was tried. |
 | `test_a_replacement_at_another_address_takes_over_a_standby_master` | [No list of masters may grow](masters-are-not-replenished.md) while a folder's list shows that a launch has stopped. |
 | `test_a_launch_outlasts_a_machine_that_freezes_in_a_rendezvous` | The head's agent waits 60 s for the frozen one, and then [fails, as it does with no `run`](hours-of-churn.md). |
-| `test_a_launch_begins_though_a_sender_that_shares_its_staging_folder_loses_the_store` | The folder's lock is held across waits for the store, and the head needs it. The head's clocks start only once it is prepared. |
 | `test_senders_stay_when_the_head_restarts_while_they_index` | `prepare_or_withdraw` takes a new head's "not yet" for a dismissal. |
 | `test_senders_stay_when_the_store_throttles_the_start_of_a_relaunch` | One probe of 5 s decides who sends, even for machines that hold their shares. |
 | `test_with_a_manifest_a_new_machine_takes_over_the_share_of_the_one_that_it_replaces` | `add_none_on_a_resume` bars every machine that was no sender before. |
-| `test_sources_of_one_file_each_are_divided_among_the_senders` | Each source has its own `Deal`, which begins with no load on any sender. |
-| `test_mirrors_leave_room_for_a_checkpoint_under_a_quota` | `MirrorRoom` goes only by `statvfs`, and `EDQUOT` frees nothing. |
-| `test_mirrors_give_way_to_the_manifest_of_a_first_launch` | Room is freed by a look every 200 ms. A write that finds none deletes no mirror, and is not tried again. |
-| `test_a_job_goes_on_though_a_damaged_mirror_cannot_be_deleted` | `delete_copy` ignores its failure, so the bad copy is served for ever. |
 | `test_a_machine_on_a_slow_link_joins_a_relaunch_after_a_large_takedown` | A machine's first message has the whole record, and `HeadLink::poll` begins it again after 5 s with no answer. |
 | `test_the_head_does_not_get_a_large_takedown_from_every_machine` | The head unpacks each machine's list on the thread that sends its heartbeats. The test shows only that each sends one. |
-| `test_senders_that_share_a_staging_folder_stage_side_by_side` | `stage` holds the folder's exclusive lock for a whole share. |
-| `test_senders_divide_the_check_of_a_corpus_that_was_indexed_before_its_upload` | `read_and_compare` is not given the launch's shares, and keeps nothing. |
-| `test_shards_of_a_few_samples_are_read_from_the_store_once` | Such shards have no tallies, so senders deal them otherwise than indexing did. |
 | `test_requests_to_a_web_server_do_not_grow_with_the_senders` | Each sender's machine lists the whole corpus. |
 | `test_the_replacement_of_a_masters_machine_does_not_read_the_whole_store` | `keep_manifest_late` indexes anew, though other machines have the manifest. |

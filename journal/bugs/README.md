@@ -151,6 +151,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A weak ETag that turned strong was taken for a change](corpus/a-weak-etag-turned-strong.md)
 - [An outage ended a launch whose store had answered its probes](corpus/a-probe-was-no-answer.md)
 - [A reply that broke off went on with lapsed keys](corpus/a-broken-reply-kept-lapsed-keys.md)
+- [A spent `--exclude` locked new machines out](corpus/a-spent-exclude-locked-new-machines-out.md)
 - [A sender had a limit on requests for each source](corpus/a-limit-for-each-source.md)
 - [A reply that trickled was never asked for again](corpus/a-reply-that-trickled.md)
 - [Single samples paid for repeats of whole shards](corpus/single-samples-paid-for-repeats-of-shards.md)
@@ -199,6 +200,13 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Lists of splits that were typed otherwise were passed over](corpus/lists-that-were-typed-otherwise.md)
 - [Links let held-out files into training](corpus/links-let-held-out-files-in.md)
 - [Signed beside unsigned token files were logged as signed](corpus/mixed-token-types-were-logged-as-signed.md)
+- [Every sender read all of a copied corpus](corpus/every-sender-read-a-copied-corpus.md)
+- [Senders waited for a shared staging folder](corpus/senders-waited-for-a-shared-folder.md)
+- [Mirrors took room that a job needed](corpus/mirrors-took-room-that-a-job-needed.md)
+- [A damaged mirror that could not be deleted stopped the job](corpus/a-damaged-mirror-could-not-be-deleted.md)
+- [Sources of one file all went to the first sender](corpus/sources-all-went-to-the-first-sender.md)
+- [Shards of few samples were mirrored on the wrong senders](corpus/shards-of-few-samples-were-read-twice.md)
+- [Very uneven shards were read twice](corpus/uneven-shards-were-read-twice.md)
 - [Ordinary servers were refused](corpus/ordinary-servers-were-refused.md)
 - [Two overlapping runs of `index` lost the manifest that they replaced](corpus/overlapping-indexing-lost-a-manifest.md)
 - [The guide said that compression never changes slices](corpus/the-guide-on-gzipped-shards.md)
@@ -211,6 +219,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A saved dataset trained on its other splits](corpus/a-saved-dataset-trained-on-its-other-splits.md)
 - [The advice to exclude a denied README was refused too](corpus/the-advice-to-exclude-a-denied-readme-was-refused.md)
 - [`--train-on` made data of token files' indexes](corpus/train-on-made-data-of-token-indexes.md)
+- [Repairs read the store without end](corpus/repairs-read-the-store-without-end.md)
 
 ## Additions, drops and manifests
 
@@ -371,7 +380,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A failed save counted as a vote](masters/a-failed-save-counted-as-a-vote.md)
 - [A job's first name hid its record in etcd](masters/a-first-name-hid-the-record-in-etcd.md)
 - [One folder outvoted a job's confirmed changes](masters/a-folder-outvoted-confirmed-changes.md)
-- [A master does not restart on a full btrfs](masters/no-restart-on-a-full-btrfs.md)
+- [A master did not restart on a full btrfs](masters/no-restart-on-a-full-btrfs.md)
 - [On a full btrfs a master could not save its record](masters/a-master-could-not-save-on-a-full-btrfs.md)
 - [A large mixture did not fit into etcd](masters/a-large-mixture-did-not-fit-etcd.md)
 - [A later record overruled confirmed changes](masters/a-later-record-overruled-confirmed-changes.md)
@@ -560,6 +569,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Rounds stalled training](transports/rounds-stalled-training.md)
 - [Senders hung up on sound relays at a takeover](transports/senders-left-relays-at-a-takeover.md)
 - [Silent senders were awaited in turn](transports/silent-senders-were-awaited-in-turn.md)
+- [Repeats were fetched though the master was back](transports/repeats-were-fetched-though-the-master-was-back.md)
+- [Idle senders kept the cap](transports/idle-senders-kept-the-cap.md)
+- [A slow sender kept its segments](transports/a-slow-sender-kept-its-segments.md)
+- [A full link made a sender look slow](transports/a-full-link-made-a-sender-look-slow.md)
+- [A fetch sent what had come](transports/a-fetch-sent-what-had-come.md)
 - [Patience with reads never lapsed](transports/patience-with-reads-never-lapsed.md)
 - [A sender whose bursts waited was taken for dead](transports/a-waiting-sender-was-taken-for-dead.md)
 - [An early start that lacked only its repeats cost another pass](transports/an-early-start-that-lacked-only-its-repeats.md)
@@ -593,6 +607,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Under etcd, `status` mostly hid that the job was blocked](status/status-hid-a-blocked-job-under-etcd.md)
 - [`status` named the wrong epoch under an offset](status/status-named-the-wrong-epoch.md)
 - [`status` understated progress](status/status-understated-progress.md)
+- [Two messages misled](status/two-messages-misled.md)
 - [`status` left out some bytes between peers](status/peer-bytes-were-left-out.md)
 - [The wait for a paused master was hidden](status/a-paused-masters-wait-was-hidden.md)
 

@@ -13,8 +13,8 @@ use super::{
     vetter::{Checksums, ListedCorpus, ReadCorpus, Vetted},
 };
 use crate::{
-    Change, CorpusError, IndexStage, Manifest,
-    doubt::Doubt,
+    Change, CorpusError, Format, IndexStage, Manifest,
+    doubt::{Doubt, DoubtKind},
     file_kind::{FileKind, folder_of},
     filter::Filter,
     formats::{Context, Conversions, Encoding, Excluded, Extent, Input, Partitioning, conversion_hash},
@@ -25,11 +25,13 @@ use crate::{
     progress::ProgressMeter,
     sharing::{Deal, Gathering, Part, Purpose},
     source::{File, Patience, Source},
-    staging::{LockedFolder, StagingFolder, mirroring, room_for_mirrors},
+    staging::{LockedFolder, StagingFolder, mirroring, needed_work, room_for_mirrors},
 };
 
-/// With fewer samples a file, reading all entries costs about as much as the listing, so no tallies are kept.
+/// With fewer samples a file, reading all entries costs about as much as the listing.
 const LEAST_SAMPLES_A_TALLY: u64 = 8;
+/// Every reader of a manifest holds its tallies in memory.
+const MOST_TALLIES_OF_LOOSE_FILES: usize = 1 << 16;
 /// A smaller manifest is written again in no time.
 const LEAST_SAMPLES_TO_KEEP: u64 = 1 << 16;
 /// Every later check reads the checkpoint of a kept manifest. This is about a twentieth of the manifest's bytes.
@@ -116,8 +118,10 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     unmatched.retain(|glob| !options.inherited.contains(glob) && exclude.unmatched().any(|it| it == glob));
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
     let has_begun = options.has_begun || !options.refresh && old.is_some();
-    if !has_begun {
-        refuse_unmatched(source, &unmatched, selection.exclude.len() > unmatched.len())?;
+    let may_match = selection.exclude.len() > unmatched.len();
+    if !has_begun && let Some(doubt) = find_unmatched(source, &unmatched, may_match)? {
+        options.raise(Some(&doubt))?;
+        tracing::warn!("going on under --trust-corpus, though {}", doubt.describe());
     }
     later.refuse_held_out()?;
     let classes = classes::of(&files, selection, &validation);
@@ -162,7 +166,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let shares = options
         .sharing
         .as_ref()
-        .map(|sharing| (sharing, Deal::new(files.iter(), selection.format, sharing.sender_count())));
+        .map(|sharing| (sharing, Deal::new(files.iter(), selection.format, sharing.loads())));
     // Also for a job that has begun, since a new one would take its manifest for checked.
     let is_unproven = earlier_doubt.is_none_or(|it| it.is_some());
     let is_wanted = || options.raise(source.unanswered().as_ref()).map(|()| is_unproven);
@@ -338,7 +342,7 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
         || source.unanswered().is_some()
         || indexed.iter().any(|it| it.file.stamp.version.is_empty());
     let samples: u64 = indexed.iter().map(|it| it.samples.count).sum();
-    let tallied = if samples >= LEAST_SAMPLES_A_TALLY * indexed.len() as u64 { &indexed[..] } else { &[] };
+    let tallied = if is_worth_tallies(&indexed, selection.format) { &indexed[..] } else { &[] };
     let files = Files {
         selection: selection.clone(),
         skips_metadata,
@@ -372,26 +376,44 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     let (corpus, old) = (source.location(), old.as_ref());
     let ranking =
         Ranking { corpus, indexed: &indexed, checkpoint: &checkpoint, old, validation: &validation, path };
-    let manifest = ranking.write_manifest(files)?;
+    let manifest = needed_work(|| ranking.write_manifest(files.clone()))?;
     checkpoint.remove();
     Ok(manifest)
 }
 
-/// Refuses the first of these `--exclude` globs that matches nothing. One that `may_match` is looked for in the whole
-/// corpus, also inside folders that other globs leave out.
+/// Senders deal shards by their tallies, so without those they would look for mirrors elsewhere than indexing has put them.
+fn is_worth_tallies(files: &[IndexedFile], format: Format) -> bool {
+    let loose = files.iter().filter(|it| FileKind::of(&it.file.path, format) == FileKind::Whole).count();
+    let shards_in_place = files.iter().filter(|it| it.copy.is_none()).count().saturating_sub(loose);
+    files.iter().map(|it| it.samples.count).sum::<u64>() >= LEAST_SAMPLES_A_TALLY * files.len() as u64
+        || shards_in_place > 0 && loose <= shards_in_place.max(MOST_TALLIES_OF_LOOSE_FILES)
+}
+
+/// Refuses what [`find_unmatched`] finds, where no flag waives that.
 pub fn refuse_unmatched(
     source: &dyn Source,
     globs: &BTreeSet<String>,
     may_match: bool,
 ) -> Result<(), CorpusError> {
+    find_unmatched(source, globs, may_match)?
+        .map_or(Ok(()), |it| Err(CorpusError::unusable(it.name, it.problem, "correct the glob, or drop it")))
+}
+
+/// The first of these `--exclude` globs that matches nothing. One that `may_match` is looked for in the whole corpus,
+/// also inside folders that other globs leave out.
+fn find_unmatched(
+    source: &dyn Source,
+    globs: &BTreeSet<String>,
+    may_match: bool,
+) -> Result<Option<Doubt>, CorpusError> {
     let search = Filter::new("--exclude", globs)?.into_search();
     if may_match && !globs.is_empty() {
         source.list(&search, &|_| {})?;
     }
-    let Some(glob) = search.unmatched().next() else { return Ok(()) };
+    let Some(glob) = search.unmatched().next() else { return Ok(None) };
     let name = format!("--exclude '{}'", printable(glob.as_bytes()));
     let problem = format!("matches nothing in {}", source.location());
-    Err(CorpusError::unusable(name, problem, "correct the glob, or drop it"))
+    Ok(Some(Doubt::new(DoubtKind::Unmatched, name, problem)))
 }
 
 /// The files of an earlier manifest. A refresh takes none that would now be divided or compressed otherwise.
