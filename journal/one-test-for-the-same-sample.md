@@ -34,7 +34,7 @@ We first tried another rule in 40fccc55a, and undid it. If a file with a taken-d
 | option | outcome |
 |---|---|
 | Mark each row's new bytes | Built first, and kept, since it also finds copies in new shards. It cannot mark common bytes, and needs an `index` between the two changes |
-| A takedown that binds a row and no bytes | Chosen, for common bytes. An `index` that dies before writing it must be repeated, as for any new mark |
+| A takedown that binds a row and no bytes | Chosen, for common bytes. It is written before the manifest is replaced |
 | Follow files from each manifest to the next | Not built. It needs every manifest in between, and under narrow columns different files look equal |
 | A hash of each file in the manifest | Not built. Stored manifests have none, and `--columns` reads only a part of a file |
 | Unclear, until `index` has read the file | Built, and undone. See below |
@@ -52,21 +52,22 @@ Bytes follow a row to another file, and a file follows it to other bytes. [One s
 
 **The rule.** Each step starts from all that the step before has found.
 
-- Before `index` replaces a manifest, it repeats on it the takedowns of rows that lie where no takedown's own manifest has them.
-- A row with the bytes of one that was found by its file is a copy, if the manifest has all of the takedown's columns. Under fewer, `index` reads the row's file with the takedown's columns.
+- `index` makes the new manifest as a draft. It follows into that every row that is down in the one to be replaced, writes the repeats, and only then replaces it. So no launch sees a manifest whose rows have yet to be found.
+- A row with the bytes of one that was found by its file is a copy, if the manifest has all of the takedown's columns.
+- Under fewer columns, equal bytes prove nothing for other manifests. `index` reads the row's file with the columns of a takedown that a user made, and never with a repeat's.
 
 | option | outcome |
 |---|---|
-| Tie rows as soon as `index` finds them | Not built. It misses what an earlier release indexed, and a takedown that is made on a former manifest afterwards |
+| Before a manifest is replaced, repeat on it the takedowns of rows that have moved | Built in 72a5af077, and undone. [It bred two bugs](bugs/changes/ties-to-files-bred-two-bugs.md) |
 | Follow rows from every manifest that was set aside | Not built. Each `index` would open all of them |
-| Follow rows from the one that is being replaced, with no file | Not built. An `index` that is killed after it has replaced the manifest no longer knows which that was |
+| Follow rows after the manifest is replaced | An `index` that is killed then leaves a manifest that lacks them, and no longer knows the former one |
 | Take down every row with the same new bytes | Under `--columns year` that is much of the corpus |
 
 A tester's random histories have nine steps each: take down on any manifest, rename, copy, cut, touch, grow, or change the columns. Of 100, 13 lost a row and 10 were refused by `index` before. Now none loses a row, and 6 are refused.
 
-**Cost,** not timed. An `index` after rows have moved writes one more takedown. While a taken-down row's bytes are common, each `index` reads the files that have them and are newer than the takedown. With shards of one size in partitions, it also opens each newer shard once for each deleted one that had a takedown.
+**Cost,** not timed. While a taken-down row's bytes are common, each `index` reads the files that have them and are newer than the takedown. With shards of one size in partitions, it also opens each newer shard once for each deleted one that had a takedown.
 
-**Left.** After a takedown on a former manifest with more columns, a later copy stays until the next `index`. And a copy is read without the types that other files had settled for its original.
+**Left.** After a takedown on a former manifest with more columns, a later copy stays until the next `index`. A copy is read without the types that other files had settled for its original. And while a manifest has fewer columns, a later row with the same bytes in those is down there.
 
 ## Manifests of 0.3.0
 

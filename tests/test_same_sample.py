@@ -342,6 +342,73 @@ def test_rows_are_not_indexed_anew_past_a_takedown_that_cannot_be_read(
     assert ids_under(folder, manifest, "id") == [0, 2]
 
 
+def test_another_row_that_was_equal_under_fewer_columns_returns_with_the_others(
+    folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*index)
+    take_down(manifest, ["a.jsonl#1"])
+    output_of(*index, "--columns", "id")
+    write(folder, {"b.jsonl": shard_of(3, 1, 4).replace(b'"de"', b'"en"')})
+    output_of(*index, "--columns", "id")
+    output_of(*index)
+    assert ids_under(folder, manifest) == [0, 1, 2, 3, 4]
+
+
+def test_a_copy_that_came_under_fewer_columns_stays_down_under_others(
+    folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    write(folder, {"a.jsonl": shard_of(0, 2, 1)})
+    output_of(*index)
+    take_down(manifest, ["a.jsonl#2"])
+    output_of(*index, "--columns", "id")
+    write(folder, {"a.jsonl": shard_of(0, 2), "b.jsonl": shard_of(3, 4, 1, 5)})
+    output_of(*index, "--columns", "id")
+    output_of(*index, "--columns", "id,lang")
+    assert ids_under(folder, manifest, "id", "lang") == [0, 2, 3, 4, 5]
+
+
+def test_rows_that_only_move_need_no_further_takedown(folder: Path, take_down: TakeDown) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    for count in 3, 4, 5:
+        write(folder, {"a.jsonl": shard_of(*range(count))})
+        output_of(*index)
+        if count == 3:
+            take_down(manifest, ["a.jsonl#1"])
+    assert [it.name for it in manifest.parent.glob("job.takedown-*")] == ["job.takedown-1"]
+
+
+def test_a_manifest_is_not_replaced_before_its_takedowns_have_followed(
+    folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*index)
+    take_down(manifest, ["a.jsonl#1"])
+    (folder / "a.jsonl").rename(folder / "b.jsonl")
+    former = manifest.read_bytes()
+    # It reads as absent, and cannot be made.
+    (obstacle := manifest.with_name("job.takedown-2")).symlink_to("nowhere")
+    assert command(*index, "--columns", "id").returncode != 0
+    assert manifest.read_bytes() == former
+    obstacle.unlink()
+    output_of(*index, "--columns", "id")
+    assert ids_under(folder, manifest, "id") == [0, 2]
+    assert not list(manifest.parent.glob("job.anew*"))
+
+
+def test_a_name_with_a_suffix_outlasts_a_change_that_is_undone(folder: Path) -> None:
+    index = ["index", folder, "--manifest", folder.with_name("job")]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*index)
+    former = Path(output_of(*index, "--columns", "id").split("give it --manifest ")[1].split()[0])
+    output_of(*index)
+    output_of(*index)
+    assert ids_under(folder, former) == [0, 1, 2]
+
+
 def all_rows(*shards: int) -> set[str]:
     return {f"{shard}.parquet#{row}" for shard in shards for row in range(4)}
 

@@ -222,10 +222,8 @@ def test_it_outlasts_indexing_anew_and_follows_samples_that_move(store, folder, 
     output_of("index", folder, "--manifest", manifest)
     left = {"a.jsonl#0", "a.jsonl#2", "renamed.jsonl#1", "renamed.jsonl#2", "d.jsonl#0", "d.jsonl#2"}
     assert visible(folder, manifest) == left
-    notes = set(store.root.glob("job.found-*")) - {note}
-    assert notes
-    for note in notes:
-        note.write_text(note.read_text().replace('"samples":"', '"samples":"AAAA'))
+    (note,) = set(store.root.glob("job.found-*")) - {note}
+    note.write_text(note.read_text().replace('"samples":"', '"samples":"AAAA'))
     assert visible(folder, manifest) == left
     # A takedown that raced with the indexing has the manifest that was replaced.
     take_down(replaced, ["a.jsonl#0"])

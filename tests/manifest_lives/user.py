@@ -301,6 +301,10 @@ class User:
         elif is_the_lines:
             known |= self.left_behind(line).of(line.job, disks.base)
             launch.job.places.add(place)
+        for name in disks.homes:
+            # Under another name for its place, a job still reads where its link has led.
+            if is_the_lines and self.places.resolve(name)[0] is place:
+                known |= Known(maybe=takedowns(self.places.known_at(name).all()))
         known |= disks.known.of(line.job, disks.base)
         judge_slice(ids, disks.base, known)
         rows = with_added(disks.base, known.sure)

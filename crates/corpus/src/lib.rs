@@ -65,7 +65,8 @@ pub use error::{Change, CorpusError};
 pub use in_store::{SamplesInFiles, StoreContents, Unmirrored};
 pub use index::{
     Adding, IndexOptions, JobSource, NewFiles, Strays, check_files, check_files_among, check_files_privately,
-    globs_for_own_files, index, index_the_oldest, is_a_bare_folder, remake, set_aside_extension, take_back,
+    globs_for_own_files, index, index_the_oldest, index_with_a_draft, is_a_bare_folder, remake,
+    set_aside_extension, take_back,
 };
 pub use inspect::{Cursor, Inspector, private_copy, private_manifest_path};
 pub use key::quoted;

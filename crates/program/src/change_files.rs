@@ -97,12 +97,14 @@ pub struct Series<E = Entry> {
     version: u64,
     /// Whether it writes back the files that have gone since they were read.
     pub restores: bool,
+    /// Only `reshuffle index` may read the files where no manifest is yet.
+    pub needs_a_manifest: bool,
 }
 
 impl<E: Kind> Series<E> {
     /// Reads nothing yet.
     pub fn beside(course: Course, patience: Patience) -> Self {
-        Self { course, patience, names: Vec::new(), version: 0, restores: true }
+        Self { course, patience, names: Vec::new(), version: 0, restores: true, needs_a_manifest: true }
     }
 
     /// If it succeeds, this has all that was written before it began. It reads only the files that have changed.
@@ -115,7 +117,8 @@ impl<E: Kind> Series<E> {
                 Vec::from_iter(places.names.iter().map(|it| ChangeFiles::beside(it.clone(), self.patience)));
         }
         let surveys = self.names.iter().map(ChangeFiles::survey).collect::<Result<Vec<_>, _>>()?;
-        let confirmed = places.confirm(self.patience).map(|()| self.course.trail = places.trail);
+        let confirmed = if self.needs_a_manifest { places.confirm(self.patience) } else { Ok(()) };
+        let confirmed = confirmed.map(|()| self.course.trail = places.trail);
         // Files may outlast their manifest. But a mount point must not be given any, nor make this forget one.
         let mut names =
             self.names.iter_mut().zip(surveys).filter(|it| confirmed.is_ok() || it.0.files.is_empty());

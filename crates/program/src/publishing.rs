@@ -1,15 +1,18 @@
 //! How `reshuffle index` puts a manifest at `--manifest`. No other command writes one there.
 //!
 //! The name keeps its meaning: takedowns and changes stay beside it, and a manifest that is replaced is kept with a suffix.
+//! The takedowns hold for the new one before any launch can see it.
 
 use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
-use reshuffle_corpus::{Content, IndexOptions, Manifest, SharedManifest, Strays, set_aside_extension};
+use reshuffle_corpus::{
+    Content, IndexOptions, Manifest, SharedManifest, Strays, index_with_a_draft, set_aside_extension,
+};
 
 use crate::{
     corpus::CorpusSpec,
-    indexing::index_again,
+    indexing::{index_again, with_progress},
     pinning::{ManifestPlace, hold_to},
     takedowns::Takedowns,
 };
@@ -30,7 +33,11 @@ pub fn index_at(
     };
     let (found, home) = (found.map(|it| place.check_kind(None, it)).transpose()?, place.home()?);
     let leads_elsewhere = home.to_string() != place.to_string();
-    let mut takedowns = None;
+    let follow = |made: &Manifest| {
+        let context =
+            || format!("the takedowns of {place} cannot follow their samples into its new manifest");
+        Takedowns::follow_into(place, made, found.as_ref(), &corpus.location).with_context(context)
+    };
     if let Some(found) = &found {
         ensure!(
             corpus.view.is_none() || found.selection() == corpus.selection,
@@ -39,11 +46,11 @@ pub fn index_at(
             found.selection()
         );
         // Without the files that hold only taken-down samples, indexing would make a manifest that no job of this one can use.
-        takedowns = Takedowns::to_follow(place, found)?;
-        let has_takedowns = takedowns.as_ref().is_some_and(|it| it.apply_to(found).is_ok());
+        let has_takedowns =
+            Takedowns::read(place).is_ok_and(|it| !it.is_empty() && it.apply_to(found).is_ok());
         if (leads_elsewhere || has_takedowns) && found.selection() == corpus.selection {
             match hold_to(corpus, found, Strays::RefuseUnderAnyName) {
-                Ok(()) => return Ok((found.clone(), None)),
+                Ok(()) => return follow(found).map(|()| (found.clone(), None)),
                 Err(error) if error.is_transient() => bail!(error),
                 Err(_) => {}
             }
@@ -54,25 +61,28 @@ pub fn index_at(
         "{place} is not the manifest of the corpus as it is now, and its takedowns are kept beside {home}, to which it \
          leads; to index anew, give --manifest {home}"
     );
-    if let Some((takedowns, found)) = takedowns.as_mut().zip(found.as_ref()) {
-        let context = || {
-            format!("{place} is not replaced, since its takedowns must first note where their rows now are")
-        };
-        takedowns.mark_new_places(found).with_context(context)?;
-    }
-    let former = found.map(|it| it.digest());
+    let former = found.as_ref().map(Manifest::digest);
+    let has_takedowns = Takedowns::read_for_indexing(place).map_or(found.is_some(), |it| !it.is_empty());
     let made = match place {
         ManifestPlace::Path(path) => {
-            let made = index_again(&corpus.location, path, options)?;
+            let made = match has_takedowns {
+                true => with_progress(|progress| {
+                    index_with_a_draft(&corpus.location, path, options, progress, follow)
+                })?,
+                false => index_again(&corpus.location, path, options)?,
+            };
             // The user has now asked for this one, so a job may be pinned to it, though an old node may have made it.
             _ = fs::remove_file(path.with_added_extension("as-found"));
             made
         }
         ManifestPlace::Url(shared) => {
             let made = index_again(&corpus.location, &corpus.default_manifest_path(), options)?;
+            has_takedowns.then(|| follow(&made)).transpose()?;
             upload(shared, &made, former).map(|()| made)?
         }
     };
+    // The first may have come meanwhile.
+    (!has_takedowns).then(|| follow(&made)).transpose()?;
     let aside = former.filter(|it| *it != made.digest()).map(|it| place.set_aside_as(it)).transpose()?;
     Ok((made, aside))
 }

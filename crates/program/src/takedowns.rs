@@ -1,7 +1,7 @@
 //! The files `MANIFEST.takedown-1`, `-2` and so on. Each is a drop that every job and view of the manifest has.
 //! See journal/takedowns.md.
 
-use std::{collections::HashSet, env, path::Path, slice};
+use std::{collections::HashSet, env, path::Path};
 
 use anyhow::{Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Patience, Takedown, TakenSamples, quoted};
@@ -102,6 +102,13 @@ impl Takedowns {
 
     pub fn read(course: impl Into<Course>) -> Result<Self, CorpusError> {
         let mut takedowns = Self::with(course.into(), Patience::Waits);
+        takedowns.catch_up().map(|()| takedowns)
+    }
+
+    /// As [`Self::read`], though no manifest need be there yet.
+    pub fn read_for_indexing(place: &ManifestPlace) -> Result<Self, CorpusError> {
+        let mut takedowns = Self::with(place.into(), Patience::Waits);
+        takedowns.places.needs_a_manifest = false;
         takedowns.catch_up().map(|()| takedowns)
     }
 
@@ -320,44 +327,58 @@ impl Takedowns {
 
     /// For `reshuffle index`, if there are any. Its keys need not see beside the manifest, but the takedowns that they do
     /// see must follow this manifest's rows.
-    pub fn to_follow(place: &ManifestPlace, manifest: &Manifest) -> Result<Option<Self>, CorpusError> {
-        match Self::read(place) {
+    fn to_follow(place: &ManifestPlace, manifest: &Manifest) -> Result<Option<Self>, CorpusError> {
+        match Self::read_for_indexing(place) {
             Err(error) if error.leaves_open_whether_it_exists() || !manifest.has_rows() => Ok(None),
             outcome => Ok(Some(outcome?).filter(|it| !it.is_empty())),
         }
     }
 
-    /// Spares all who use this new manifest the search for the samples that were taken down from earlier ones.
-    pub fn carry_over_to(&self, whole: &Manifest) -> Result<()> {
-        note_all(&self.all(), whole, &self.home)
+    /// Makes the takedowns hold for a new manifest of the `corpus`, before it replaces the `former` one at this `place`.
+    pub fn follow_into(
+        place: &ManifestPlace,
+        whole: &Manifest,
+        former: Option<&Manifest>,
+        corpus: &Location,
+    ) -> Result<()> {
+        let Some(mut takedowns) = Self::to_follow(place, whole)? else { return Ok(()) };
+        if let Err(error) = note_all(&takedowns.all(), whole, &takedowns.home) {
+            logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
+        }
+        takedowns.mark_new_bytes(whole, former.filter(|it| it.digest() != whole.digest()), corpus)?;
+        takedowns.demand_their_manifests(whole, &takedowns.down_in(whole)?)
     }
 
     fn down_in(&self, whole: &Manifest) -> Result<SampleSet, CorpusError> {
         Ok(SampleSet::union(find_all(&self.all(), whole, &self.home, &[])?.iter().map(|it| &it.samples)))
     }
 
-    /// Before this manifest is replaced, repeats on it the takedowns of rows that it has in other files or places than
-    /// theirs had. The next one then finds those however it reads them.
-    pub fn mark_new_places(&mut self, whole: &Manifest) -> Result<()> {
-        let open = |digest| open_by_digest(&self.home, digest);
-        let untied = Takedown::untied_among(&self.all(), whole, &self.down_in(whole)?, &open)?;
-        self.repeat(Takedown::repeating, whole, &untied)
-    }
-
     /// Repeats on this new manifest of the `corpus` the takedowns of rows that it reads as other bytes. Later manifests
     /// then know those too, and this one knows the rows that only reading can find.
-    pub fn mark_new_bytes(&mut self, whole: &Manifest, corpus: &Location) -> Result<()> {
+    fn mark_new_bytes(
+        &mut self,
+        whole: &Manifest,
+        former: Option<&Manifest>,
+        corpus: &Location,
+    ) -> Result<()> {
+        let were_down = former.filter(|_| whole.has_rows()).map(|it| self.down_in(it)).transpose()?;
         let (down, open) = (self.down_in(whole)?, |digest| open_by_digest(&self.home, digest));
-        let read = Takedown::find_by_reading(&self.all(), whole, &down, corpus, &open)?;
+        let read = Takedown::find_by_reading(
+            &self.all(),
+            (whole, &down),
+            former.zip(were_down.as_ref()),
+            corpus,
+            &open,
+        )?;
         let unmarked = Takedown::unmarked_among(&self.all(), whole, &SampleSet::union([&down, &read]))?;
         self.repeat(Takedown::repeating, whole, &unmarked)?;
         self.repeat(Takedown::only_here, whole, &read.retaining(|&id| !unmarked.has(id)))
     }
 
-    /// As [`Self::mark_new_bytes`], for a source that a job is about to add. Its manifest lies beside this `place`.
+    /// As [`Self::follow_into`], for a source that a job is about to add. Its manifest lies beside this `place`.
     pub fn follow_into_an_addition(place: &ManifestPlace, added: &Manifest, corpus: &Location) -> Result<()> {
         let Some(mut takedowns) = Self::to_follow(place, added)? else { return Ok(()) };
-        takedowns.mark_new_bytes(&added.clone().added_as(NO_NAME), corpus)
+        takedowns.mark_new_bytes(&added.clone().added_as(NO_NAME), None, corpus)
     }
 
     fn repeat(&mut self, make: Make, whole: &Manifest, samples: &SampleSet) -> Result<()> {
@@ -365,7 +386,7 @@ impl Takedowns {
     }
 
     /// Fails if rows of this new manifest may be taken down, and the manifest that would show it is missing.
-    pub fn demand_their_manifests(&self, whole: &Manifest, down: &SampleSet) -> Result<()> {
+    fn demand_their_manifests(&self, whole: &Manifest, down: &SampleSet) -> Result<()> {
         let own = self.places.last().into_iter().flat_map(ChangeFiles::entries).map(|it| it.1);
         for takedown in own.filter(|it| it.made_on() != whole.digest()) {
             let former = place_of_former(&self.home, takedown.made_on());
@@ -373,7 +394,7 @@ impl Takedowns {
                 !former.is_shown_absent()
                     || open_by_digest(&self.home, takedown.made_on())?.is_some()
                     || !takedown.needs_its_manifest(whole, down)?,
-                "some samples that were taken down are not found in it; copy the manifest that they were taken down \
+                "some samples that were taken down are not found in the corpus; copy the manifest that they were taken down \
                  from to {former}, and run this again. If that is lost, and the corpus no longer has them, write {{}} \
                  into a file of that name"
             );
@@ -463,7 +484,13 @@ pub fn are_said_to_be_none() -> bool {
 }
 
 fn check_the_cap(keys: usize, earlier: &[SampleSet], new: &SampleSet) -> Result<(), Refused> {
-    let bytes: usize = earlier.iter().chain(slice::from_ref(new)).map(SampleSet::record_bytes).sum();
+    // A job's record has each sample only in the first takedown that has it.
+    let mut seen = HashSet::new();
+    let firsts = earlier
+        .iter()
+        .chain([new])
+        .map(|it| SampleSet::from_iter(it.iter().copied().filter(|&id| seen.insert(id))));
+    let bytes: usize = firsts.filter(|it| !it.is_empty()).map(|it| it.record_bytes()).sum();
     let excess = match keys + new.len() {
         keys if keys > MOST_KEYS => format!("would have {keys} keys, and may have {MOST_KEYS}"),
         _ if bytes > MOST_RECORD_BYTES => {

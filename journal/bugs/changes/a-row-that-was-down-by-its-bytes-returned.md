@@ -6,6 +6,6 @@
 
 **Cause.** Only a takedown's own manifest tied its rows to files. A row that was found by its bytes was tied to none, and a copy of a row that was found by its file passed for a row with common bytes.
 
-**Fix.** `index` [ties such rows to their files, and reads what may be a copy](../../one-test-for-the-same-sample.md#rows-that-are-down-by-their-bytes).
+**Fix.** `index` [follows every row that is down in the manifest that it replaces, and reads what may be a copy](../../one-test-for-the-same-sample.md#rows-that-are-down-by-their-bytes).
 
 **Tests.** `test_a_row_that_was_followed_by_its_bytes_stays_down_under_other_columns` and the next in `tests/test_same_sample.py`.

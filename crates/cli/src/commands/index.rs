@@ -49,19 +49,10 @@ pub fn run(args: Args) -> Result<()> {
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
     let (manifest, former) = publishing::index_at(&place, &corpus, &options)?;
-    let unmarked =
-        || format!("{place} is written, but its takedowns lack the new bytes of their rows; run this again");
-    if let Some(mut takedowns) = Takedowns::to_follow(&place, &manifest).with_context(unmarked)? {
-        if let Err(error) = takedowns.carry_over_to(&manifest) {
-            logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
-        }
-        takedowns.mark_new_bytes(&manifest, &corpus.location).with_context(unmarked)?;
+    // A launch says what is wrong with takedowns that cannot be read.
+    if let Some(takedowns) = Takedowns::read(&place).ok().filter(|it| !it.is_empty()) {
         let down = takedowns.apply_to(&manifest).with_context(|| format!("no job can use {place} yet"))?;
-        let down = SampleSet::union(&down);
-        takedowns
-            .demand_their_manifests(&manifest, &down)
-            .with_context(|| format!("do not use {place} yet"))?;
-        logging::notice(&format!("{} of its samples are taken down", down.len()));
+        logging::notice(&format!("{} of its samples are taken down", SampleSet::union(&down).len()));
     }
     if !args.no_staging {
         indexing::stage_all(&corpus, &manifest)?;

@@ -48,6 +48,35 @@ pub fn index(
     Ok(manifest)
 }
 
+/// As [`index`], but a new manifest replaces the one at `path` only once `prepare` has succeeded with it. That one is set
+/// aside.
+pub fn index_with_a_draft<E: From<CorpusError>>(
+    location: &Location,
+    path: &Path,
+    options: &IndexOptions,
+    progress: &(dyn Fn(IndexProgress) + Sync),
+    prepare: impl FnOnce(&Manifest) -> Result<(), E>,
+) -> Result<Manifest, E> {
+    let (draft, failed) = (beside(path, ".anew"), CorpusError::writing(path));
+    location.refuse_path_inside("manifest", path)?;
+    refuse_planted(path).map_err(&failed)?;
+    let _lock = ProgressMeter::new(progress).lock(&beside(path, ".lock")).map_err(&failed)?;
+    // This only spares the corpus a second reading.
+    _ = fs::remove_file(&draft);
+    _ = fs::hard_link(path, &draft).or_else(|_| fs::copy(path, &draft).map(drop));
+    let replace = || {
+        fs::rename(&draft, path).map_err(&failed)?;
+        let folder = std::path::absolute(path).map_err(&failed)?.with_file_name("");
+        fs::File::open(folder).and_then(|it| it.sync_all()).map_err(&failed)?;
+        Manifest::open(path)
+    };
+    let former = Manifest::open(path).ok().map(|it| set_aside_path(&draft, it.digest()));
+    let made = index(location, &draft, options, progress).map_err(E::from);
+    let outcome = made.and_then(|it| prepare(&it)).and_then(|()| Ok(setting_aside(path, replace)?));
+    former.into_iter().chain([beside(&draft, ".lock"), draft.clone()]).for_each(|it| _ = fs::remove_file(it));
+    outcome
+}
+
 fn doubts(manifest: &Manifest) -> impl Iterator<Item = &Doubt> {
     let sources = manifest.parts().iter().map(|part| &part.manifest).chain([manifest]);
     sources.filter_map(|source| match source.origin() {
@@ -119,11 +148,12 @@ fn setting_aside(
 ) -> Result<Manifest, CorpusError> {
     let Ok(digest) = Manifest::open(manifest_path).map(|old| old.digest()) else { return replace() };
     let aside = set_aside_path(manifest_path, digest);
-    _ = fs::remove_file(&aside);
+    // A job may have been given that name, when the corpus was last changed.
+    let was_there = fs::remove_file(&aside).is_ok();
     // Not every file system has links. If it takes no copy either, indexing says why.
     _ = fs::hard_link(manifest_path, &aside).or_else(|_| fs::copy(manifest_path, &aside).map(drop));
     let outcome = replace();
-    if Manifest::open(manifest_path).is_ok_and(|now| now.digest() == digest) {
+    if !was_there && Manifest::open(manifest_path).is_ok_and(|now| now.digest() == digest) {
         _ = fs::remove_file(&aside);
     }
     outcome

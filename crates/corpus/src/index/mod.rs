@@ -24,7 +24,7 @@ pub(crate) mod vetter;
 
 pub use addition::{Adding, JobSource, NewFiles, globs_for_own_files};
 pub use given::{Strays, check_files, check_files_among, check_files_privately, is_a_bare_folder};
-pub use make::{index, remake, set_aside_extension, take_back};
+pub use make::{index, index_with_a_draft, remake, set_aside_extension, take_back};
 pub use options::IndexOptions;
 pub(crate) use outline::Outline;
 pub use recover::index_the_oldest;

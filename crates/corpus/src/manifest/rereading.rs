@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     format::Files,
-    sameness::{FileId, Row, Samples, Traits, place_in, start_of},
+    sameness::{FileId, Likeness, Row, Samples, Traits, place_in, start_of},
 };
 use crate::{
     CorpusError, Location, Patience,
@@ -24,29 +24,62 @@ pub struct Rereading<'a> {
     pub former: &'a Samples<'a>,
 }
 
-impl Rereading<'_> {
-    /// The samples, apart from those that are `down`, that are these `taken` rows in a file with another name or time.
+/// A sample of the former manifest, and the same one now.
+pub type Pair<'a> = (Traits<'a>, Traits<'a>);
+
+impl<'a> Rereading<'a> {
+    /// The samples, apart from those that are `down`, that are these `taken` rows in an unchanged file. It reads nothing.
+    pub fn in_unchanged_files(
+        &self,
+        taken: &[Traits<'a>],
+        down: &SampleSet,
+    ) -> Result<Vec<Pair<'a>>, CorpusError> {
+        let mut by_place = FxHashMap::<_, Vec<_>>::default();
+        taken
+            .iter()
+            .for_each(|old| old.row.iter().for_each(|it| by_place.entry(it.place).or_default().push(old)));
+        let former_of = |new: &Traits| {
+            let row = new.row.filter(|_| !down.has(new.id))?;
+            let is_same = |old: &&&Traits| {
+                old.row.is_some_and(|it| {
+                    it.file_id() == row.file_id() && it.file.file.stamp == row.file.file.stamp
+                }) || old.likeness_by_row(new) == Likeness::Same
+                    && !self.former.has_the_file_of(&row)
+                    && old.row.is_some_and(|it| !self.now.has_the_file_of(&it))
+            };
+            by_place.get(&row.place)?.iter().find(is_same).map(|it| **it)
+        };
+        let ids = if by_place.is_empty() { 0..0 } else { self.now.all_ids() };
+        let found = self.now.matching(ids, |it, _| former_of(it).is_some())?;
+        Ok(found.into_iter().filter_map(|new| Some((former_of(&new)?, new))).collect())
+    }
+
+    /// As [`Self::in_unchanged_files`], in a file with another name or time.
     ///
     /// A file is a former one if it has its size and gives every row that it gave, unless it has given those all along.
-    pub fn in_renamed_files(&self, taken: &[Traits], down: &SampleSet) -> Result<Vec<SampleId>, CorpusError> {
+    pub fn in_renamed_files(
+        &self,
+        taken: &[Traits<'a>],
+        down: &SampleSet,
+    ) -> Result<Vec<Pair<'a>>, CorpusError> {
         let (now, former) = (self.now, self.former);
         let mut kept = FxHashSet::default();
         for sample in now.with_ids(down)? {
             kept.extend(sample.row.map(|it| (it.place, sample.bytes())));
         }
         let mut lost = FxHashMap::<_, Vec<_>>::default();
-        for (row, bytes) in taken.iter().filter_map(|it| Some((it.row?, it.bytes()))) {
-            if !kept.contains(&(row.place, bytes)) && !now.has_the_file_of(&row) {
-                lost.entry(row.place).or_default().push(row);
+        for (row, sample) in taken.iter().filter_map(|it| Some((it.row?, it))) {
+            if !kept.contains(&(row.place, sample.bytes())) && !now.has_the_file_of(&row) {
+                lost.entry(row.place).or_default().push((row, *sample));
             }
         }
         let is_in_question = |row: Row| lost.contains_key(&row.place) && !former.has_the_file_of(&row);
         let (ids, mut pairs) = (if lost.is_empty() { 0..0 } else { now.all_ids() }, FxHashMap::default());
         for sample in now.matching(ids, |it, _| it.row.is_some_and(is_in_question) && !down.has(it.id))? {
             let new = sample.row.expect("only rows are in question");
-            for &old in lost[&new.place].iter().filter(|it| it.is_read_unlike(&new)) {
+            for &(old, was) in lost[&new.place].iter().filter(|it| it.0.is_read_unlike(&new)) {
                 let pair = pairs.entry((old.file_id(), new.file_id()));
-                pair.or_insert((new, Vec::new())).1.push(sample.id);
+                pair.or_insert((new, Vec::new())).1.push((was, sample));
             }
         }
         let same = self.giving_the_rows_of(Vec::from_iter(pairs.iter().map(|(ids, it)| (ids.0, it.0))))?;

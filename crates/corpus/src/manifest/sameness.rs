@@ -58,9 +58,12 @@ impl<'a> Row<'a> {
     /// Whether rows that are equal under its columns are equal under the other's too. Both are of one file, whose folders
     /// may give columns.
     pub fn has_the_columns_of(&self, other: &Row) -> bool {
+        self.selects_the_columns_of(other) && self.file.file.path.ends_with(&other.file.file.path)
+    }
+
+    pub fn selects_the_columns_of(&self, other: &Row) -> bool {
         let [ours, theirs] = [self, other].map(|it| &it.files.selection.columns);
-        (ours.is_empty() || !theirs.is_empty() && ours.is_superset(theirs))
-            && self.file.file.path.ends_with(&other.file.file.path)
+        ours.is_empty() || !theirs.is_empty() && ours.is_superset(theirs)
     }
 }
 

@@ -83,6 +83,11 @@ struct Taken<'a> {
 }
 
 impl Taken<'_> {
+    /// Whether a user has listed it, as far as its own manifest shows. Otherwise it repeats one that was.
+    fn is_named(&self) -> bool {
+        self.traits.is_some_and(|it| it.key == self.mark.key)
+    }
+
     fn hashes(&self) -> impl Iterator<Item = u64> + use<> {
         self.traits.map(|it| it.stored).into_iter().chain([self.mark.content])
     }
@@ -202,7 +207,7 @@ impl Takedown {
                     Likeness::Same if it.mark.has_the_key_of(&sample) || !is_another => {
                         down.push(sample.id);
                         let rows = sample.row.zip(it.traits.and_then(|it| it.row));
-                        if rows.is_some_and(|(new, old)| new.has_the_columns_of(&old)) {
+                        if it.is_named() && rows.is_some_and(|(new, old)| new.has_the_columns_of(&old)) {
                             with_copies.push((it, sample));
                         }
                     }
@@ -249,60 +254,76 @@ impl Takedown {
     }
 
     /// The samples of the `whole` manifest that are not `down`, though they are taken-down rows or copies of those. It
-    /// reads any file of the `corpus` that may have one.
+    /// reads any file of the `corpus` that may have one. It is to replace the manifest `before`, which has those samples down.
     pub fn find_by_reading(
         takedowns: &[&Self],
-        whole: &Manifest,
-        down: &SampleSet,
+        (whole, down): (&Manifest, &SampleSet),
+        before: Option<(&Manifest, &SampleSet)>,
         corpus: &Location,
         open: OpenByDigest,
     ) -> Result<SampleSet, CorpusError> {
-        let (now, mut found) = (Samples::of(whole), SampleSet::default());
-        let digests = FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest));
-        for digest in digests.into_iter().filter(|&it| it != whole.digest() && now.has_rows()) {
-            let Some(own) = open(digest)? else { continue };
-            let (former, mut taken) = (Samples::of(&own), Vec::new());
-            let theirs = Vec::from_iter(takedowns.iter().copied().filter(|it| it.manifest == digest));
-            for it in &theirs {
-                taken.extend(it.taken(0, Some(&former))?.into_iter().filter_map(|it| it.traits));
-            }
-            let rereading = Rereading { corpus, now: &now, former: &former };
-            let renamed = SampleSet::from_iter(rereading.in_renamed_files(&taken, down)?);
-            let places = FxHashSet::from_iter(taken.iter().filter_map(|it| Some(it.row?.place)));
-            let (marked, mut known) =
-                (marked_bytes(&theirs), now.with_ids(&SampleSet::union([down, &renamed]))?);
-            known.retain(|it| it.row.is_some_and(|it| places.contains(&it.place)));
-            known.retain(|it| !it.hashes().any(|it| marked.contains(&it)));
-            let mut alike = with_hashes_of(&known, &now, 0..whole.sizes().samples())?;
-            alike.retain(|it| !down.has(it.id) && !renamed.has(it.id));
-            let copies = SampleSet::from_iter(rereading.copies_among(&alike, &taken)?);
-            found = SampleSet::union([&found, &renamed, &copies]);
+        let (now, mut found) = (Samples::of(whole), Vec::new());
+        if !now.has_rows() {
+            return Ok(SampleSet::default());
         }
-        Ok(found)
+        let digests = FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest));
+        let owns =
+            digests.into_iter().filter(|&it| it != whole.digest()).filter_map(|it| open(it).transpose());
+        let owns = owns.collect::<Result<Vec<_>, _>>()?;
+        let (last, mut unproven) = (before.map(|(it, down)| (Samples::of(it), down)), Vec::new());
+        if let Some((former, were_down)) = &last {
+            let (rereading, rows) = (Rereading { corpus, now: &now, former }, former.with_ids(were_down)?);
+            let again =
+                [rereading.in_unchanged_files(&rows, down)?, rereading.in_renamed_files(&rows, down)?]
+                    .concat();
+            // Under fewer columns than a takedown was made with, another row may have been down by its bytes.
+            let (mut marked, mut is_narrower) = (FxHashSet::default(), false);
+            for own in owns.iter().filter(|_| !again.is_empty()) {
+                let named = named_among(&Self::all_taken(takedowns, own, &Samples::of(own))?);
+                marked.extend(named.iter().flat_map(Traits::hashes));
+                let pair = again[0].0.row.zip(named.first().and_then(|it| it.row));
+                is_narrower |= pair.is_some_and(|(old, first)| !old.selects_the_columns_of(&first));
+            }
+            for (old, new) in again {
+                match is_narrower && !old.hashes().any(|it| marked.contains(&it)) {
+                    true => unproven.push(new),
+                    false => found.push(new.id),
+                }
+            }
+        }
+        for own in &owns {
+            let former = Samples::of(own);
+            let (rereading, taken) =
+                (Rereading { corpus, now: &now, former: &former }, Self::all_taken(takedowns, own, &former)?);
+            let renamed =
+                rereading.in_renamed_files(&Vec::from_iter(taken.iter().filter_map(|it| it.traits)), down)?;
+            found.extend(renamed.iter().map(|it| it.1.id));
+            let named = named_among(&taken);
+            let Some(first) = named.iter().find_map(|it| it.row) else { continue };
+            let marked = FxHashSet::from_iter(named.iter().flat_map(Traits::hashes));
+            let settled = SampleSet::from_iter(down.iter().chain(&found).copied());
+            let mut known = now.with_ids(&settled)?;
+            known.retain(|it| !it.hashes().any(|it| marked.contains(&it)));
+            known.retain(|it| it.row.is_some_and(|it| it.is_read_unlike(&first)));
+            let mut alike =
+                [with_hashes_of(&known, &now, 0..whole.sizes().samples())?, unproven.clone()].concat();
+            alike.retain(|it| !settled.has(it.id));
+            found.extend(rereading.copies_among(&alike, &named)?);
+        }
+        Ok(found.into_iter().collect())
     }
 
-    /// Those of these samples of the `whole` manifest that are `down` only by their bytes: no takedown's own manifest has
-    /// them in those files. Another reading would lose them.
-    pub fn untied_among(
+    /// Of all takedowns that were made on this manifest.
+    fn all_taken<'a>(
         takedowns: &[&Self],
-        whole: &Manifest,
-        down: &SampleSet,
-        open: OpenByDigest,
-    ) -> Result<SampleSet, CorpusError> {
-        let (all, marked) = (Samples::of(whole), marked_bytes(takedowns));
-        let mut untied = if all.has_rows() { all.with_ids(down)? } else { Vec::new() };
-        untied.retain(|it| it.id.0 < whole.sizes().samples() && it.hashes().any(|it| marked.contains(&it)));
-        for digest in FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest)) {
-            let Some(own) = (!untied.is_empty()).then(|| open(digest)).transpose()?.flatten() else {
-                continue;
-            };
-            let ids = SampleSet::union(takedowns.iter().filter_map(|it| it.samples_in(digest)));
-            let rows = Samples::of(&own).with_ids(&ids)?;
-            let tied =
-                FxHashSet::from_iter(rows.iter().filter_map(|it| it.row).map(|it| (it.file_id(), it.place)));
-            untied.retain(|it| it.row.is_some_and(|it| !tied.contains(&(it.file_id(), it.place))));
+        own: &Manifest,
+        samples: &Samples<'a>,
+    ) -> Result<Vec<Taken<'a>>, CorpusError> {
+        let mut taken = Vec::new();
+        for it in takedowns.iter().filter(|it| it.manifest == own.digest()) {
+            taken.extend(it.taken(0, Some(samples))?);
         }
-        Ok(untied.iter().filter(|it| it.row.is_some()).map(|it| it.id).collect())
+        Ok(taken)
     }
 
     /// Whether the `whole` manifest has rows, and lacks some of its bytes among the samples that are `down`. Only its own
@@ -327,7 +348,8 @@ impl Takedown {
         if !all.has_rows() {
             return Ok(SampleSet::default());
         }
-        let (marked, mut unmarked) = (marked_bytes(takedowns), all.with_ids(down)?);
+        let marked = FxHashSet::from_iter(takedowns.iter().flat_map(|it| it.marks()).map(|it| it.content));
+        let mut unmarked = all.with_ids(down)?;
         unmarked.retain(|it| !it.hashes().any(|it| marked.contains(&it)));
         let alike = with_hashes_of(&unmarked, &all, 0..whole.sizes().samples())?;
         let common =
@@ -362,8 +384,8 @@ impl Takedown {
     }
 }
 
-fn marked_bytes(takedowns: &[&Takedown]) -> FxHashSet<u64> {
-    takedowns.iter().flat_map(|it| it.marks()).map(|it| it.content).collect()
+fn named_among<'a>(taken: &[Taken<'a>]) -> Vec<Traits<'a>> {
+    taken.iter().filter(|it| it.is_named()).filter_map(|it| it.traits).collect()
 }
 
 fn with_hashes_of<'a>(
