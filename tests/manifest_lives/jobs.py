@@ -38,6 +38,7 @@ class Disks:
     known: Known = field(default_factory=Known)
     # The lines that were refused here. One may have founded the job all the same.
     tried: list = field(default_factory=list)
+    led_to: set = field(default_factory=set)
 
 
 @dataclass(eq=False)

@@ -301,10 +301,11 @@ class User:
         elif is_the_lines:
             known |= self.left_behind(line).of(line.job, disks.base)
             launch.job.places.add(place)
-        for name in disks.homes:
-            # Under another name for its place, a job still reads where its link has led.
-            if is_the_lines and self.places.resolve(name)[0] is place:
-                known |= Known(maybe=takedowns(self.places.known_at(name).all()))
+        if not any(self.places.resolve(it)[0] is place for it in disks.homes):
+            disks.led_to.clear()
+        # Until it moves, a job also heeds the takedowns where its link has led.
+        known |= Known(maybe={it for earlier in disks.led_to for it in takedowns(earlier.known.all())})
+        disks.led_to |= {place} if line.manifest == str(self.places.link) else set()
         known |= disks.known.of(line.job, disks.base)
         judge_slice(ids, disks.base, known)
         rows = with_added(disks.base, known.sure)

@@ -500,3 +500,15 @@ fn check_the_cap(keys: usize, earlier: &[SampleSet], new: &SampleSet) -> Result<
     };
     Err(Refused(format!("the manifest's takedowns {excess}; {BEYOND_THE_CAP}")))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeats_take_no_room_under_the_cap() {
+        let first = SampleSet::from_iter((0..200_000).map(|it| SampleId(it * 100_003 + it * it % 99_991)));
+        let repeats = vec![first.clone(); MOST_RECORD_BYTES / first.record_bytes() + 1];
+        assert!(check_the_cap(first.len(), &repeats, &SampleSet::from_iter([SampleId(1)])).is_ok());
+    }
+}
