@@ -37,6 +37,7 @@ Each "after" is one run on one computer.
 ## Wrong guesses, and what was left out
 
 - **The first version dealt once, and afterwards only filled vacancies.** The simulation failed 5 of 300 seeds: a last holder that came a moment after the deal found its share taken, or vacant and not its own. Dealing anew at every turn was also less code.
+  Of 4,700 more seeds, three had a new head count one share just before a last holder came. One share now gives way. A larger number does not, since other machines may have read their shares by then.
 - **Repeating the probe was not enough for a new job.** If the store throttles everybody, the shares would be counted just as it comes back. So if the first sender's own probe has failed, the others get 5 s more after the survey. An outage that outlasts those, under `--manifest`, still leaves a new job one sender.
   To wait until the first sender's probe passes would hang a launch whose keys may read and not list.
 - **The first sender stays beside the master,** though a new head then takes a share from its holder if all are present. To move it would make the launch need a second machine.

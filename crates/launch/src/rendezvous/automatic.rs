@@ -54,7 +54,7 @@ pub struct AutomaticSenders {
     survey: Option<Box<Survey>>,
     /// The incarnations of the machines that are to run none.
     dismissed: BTreeSet<u64>,
-    /// The incarnation of each share's latest holder. Empty until the shares are dealt, and of one length from then on.
+    /// The incarnation of each share's latest holder. Empty until the shares are counted.
     holders: Vec<Option<u64>>,
     /// The incarnations of the machines among which a new job's holders were chosen.
     were_weighed: BTreeSet<u64>,
@@ -128,6 +128,10 @@ impl AutomaticSenders {
         }));
         // The job depends on a master's machine anyway.
         candidates.sort_by_key(|&at| !roles[at].has(NodeKind::Master));
+        // One share binds no other machine, so it gives way to those of a last holder that comes after the deal.
+        if self.holders.len() == 1 && arrivals.iter().any(|it| Claim::of(it).is_some()) {
+            self.holders.clear();
+        }
         if self.holders.is_empty()
             && let Err(wait) = self.count_the_shares(now, company, first, candidates.clone())
         {

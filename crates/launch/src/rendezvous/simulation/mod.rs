@@ -400,3 +400,10 @@ fn many_more_launches_keep_them() {
     sweep(1..6, 1000..1001, 20);
     sweep_with(true, 0..2, 1000..1001, 10);
 }
+
+#[test]
+fn a_last_holder_that_comes_after_a_deal_of_one_share_brings_the_others_back() {
+    for seed in [1340, 2930, 3207] {
+        sweep_with(true, seed..seed + 1, 2..9, 12);
+    }
+}

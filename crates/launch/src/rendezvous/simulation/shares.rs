@@ -55,8 +55,11 @@ impl World {
             return Ok(());
         }
         let Some(latest) = seats.iter().filter_map(|it| Some(it.had?.0)).max() else { return Ok(()) };
-        let first =
-            seats.iter().find(|it| it.is_first).and_then(|it| it.has).ok_or("the shares are forgotten")?;
+        let first = seats
+            .iter()
+            .find(|it| it.is_first)
+            .and_then(|it| it.has)
+            .ok_or_else(|| format!("the shares are forgotten, among {seats:?}"))?;
         let mut counts = seats.iter().flat_map(|it| it.had).filter(|it| it.0 == latest).map(|it| it.1.of);
         check(counts.any(|it| it == first.of), || format!("there are {} shares now", first.of))?;
         let holder_of = |share: Share| seats.iter().find(|it| it.has == Some(share));
