@@ -76,6 +76,8 @@ Very uneven shards cost a job of nine machines 1.7 passes. So the aim is now one
 | the same under `relay`, three epochs, before | 1 | 1.82 | 7.8 | 71.3 |
 | in stripes | 1 | **1.00** | **0.24** | 73.8 |
 
+With a manifest, `--sigma 3` and four machines at 500 Mbit/s, PyTorch's epoch 0 ended after 6.3 and 6.3 s, against 9.2 and 8.8 s before. Both took one pass.
+
 **The first version was slower than reading the store twice.** We had assumed that passing on would overlap with reading. But 32 requests that share a full port all end together: the store was done after 13.7 s, and the stripes then took 10 s more.
 A file that is passed on now has two requests in flight, and as many more as it gets through in a quarter of a second.
 
