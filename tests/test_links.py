@@ -111,6 +111,61 @@ def test_takedowns_count_where_a_link_led_though_the_manifest_has_left(
     assert keys_in(1, "--manifest", link.given) == set(rest)
 
 
+@of_a_folder
+def test_a_takedown_counts_where_a_link_had_moved_on_to_once_that_is_pointed_back(
+    up: Up, folder: Path, samples: Samples, path: Path, take_down: TakeDown, link: Link, other: Path
+) -> None:
+    unlike, gone, *rest = samples
+    job = up(1, "--job", "ours", "--manifest", link.given, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    link.point_at(other)
+    job.epoch(1)
+    job.kill("m0")
+    link.point_at(path)
+    take_down(other, [unlike, gone])
+    job.restart("m0")
+    assert keys_of(job, 2) == {unlike, *rest}
+    other.unlink()
+    assert keys_of(job, 3) == {unlike, *rest}
+
+
+def test_a_job_goes_back_to_its_manifest_once_its_link_leaves_a_copy_of_a_later_one(
+    up: Up,
+    folder: Path,
+    tmp_path: Path,
+    samples: Samples,
+    path: Path,
+    listing: Listing,
+    link: Link,
+    other: Path,
+) -> None:
+    dropped, *rest = samples
+    job = up(1, "--job", "ours", "--manifest", link.given, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    (folder / "new.bin").write_bytes(b"new")
+    output_of("index", folder, "--manifest", path)
+    (tmp_path / "copy").mkdir()
+    link.point_at(Path(shutil.copy(path, tmp_path / "copy")))
+    job.epoch(1)
+    link.point_at(other)
+    job.command("corpus", "drop", "--keys", listing([dropped]))
+    assert keys_of(job, 2) == set(rest)
+
+
+@of_a_folder
+def test_a_job_heeds_a_takedown_where_its_link_led_only_while_it_was_down(
+    keys_in: KeysIn, samples: Samples, path: Path, take_down: TakeDown, link: Link, copy: Path
+) -> None:
+    gone, *rest = samples
+    keys_in(0, "--manifest", link.given)
+    link.point_at(copy)
+    take_down(link.given, [gone])
+    link.point_at(path)
+    keys = keys_in(1, "--manifest", link.given)
+    with bug_shows():
+        assert keys == set(rest)
+
+
 def test_another_manifests_key_stops_neither_a_job_nor_its_move(
     up: Up,
     keys_in: KeysIn,

@@ -21,11 +21,12 @@ pub struct Course {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Standing {
-    /// It has the job's manifest, or has set that aside. Only such places are written to.
+    /// It has the job's manifest, or has set that aside. Only such places are written to, and only their keys
+    /// cast doubt.
     Own,
-    /// It has no manifest, but may still have the files.
+    /// It has no manifest, but may still have the files. A job waits for a home that is bare.
     Bare,
-    /// It has another manifest, so a key may mean any sample there.
+    /// It has another manifest.
     Foreign,
 }
 
@@ -100,14 +101,18 @@ impl Course {
         let (mut trail, mut names) = (self.trail.clone(), Vec::new());
         if leads_home {
             trail.retain(|it| !texts.contains(it));
+        } else {
+            // Takedowns may be given the link while it leads there.
+            trail.splice(..0, texts.iter().filter(|it| !self.trail.contains(it)).cloned());
         }
-        let left = now.iter().filter(|it| !leads_home && !trail.contains(&it.to_string())).cloned();
-        for name in left.chain(trail.iter().map(|it| ManifestPlace::Path(it.into()))) {
+        for name in trail.iter().map(|it| ManifestPlace::Path(it.into())) {
             names.push((name.clone(), self.standing_of(&name)?));
         }
         if leads_home {
             trail.extend(texts.into_iter().filter(|_| last.is_some() || !has_no_link));
             names.extend(now.iter().map(|it| (it.clone(), Standing::Own)));
+        } else if let Some(home) = names.iter().rposition(|it| it.1 != Standing::Foreign) {
+            names[home..].rotate_left(1);
         }
         let is_stray = !leads_home && digest_at(target).is_some();
         let way_home = if leads_home { self.given.clone() } else { names[names.len() - 1].0.clone() };

@@ -211,10 +211,10 @@ impl Takedowns {
     }
 
     /// Each takedown's samples. Fails if nothing shows whether another sample is meant, until that is taken down too. A
-    /// later takedown of its key has said so. Beside another manifest, a key may mean any sample, and so says nothing.
+    /// later takedown of its key has said so. Away from the job's manifest, a key may mean any sample, and so says nothing.
     fn samples_in(&self, whole: &Manifest, is_added: bool) -> Result<Vec<SampleSet>, CorpusError> {
         let all = self.all();
-        let (found, own) = (find_all(&all, whole, &self.home, &self.names())?, self.at(false).count());
+        let (found, own) = (find_all(&all, whole, &self.home, &self.names())?, self.at(true).count());
         for (number, TakenSamples { rewritten, .. }) in found.iter().enumerate() {
             let open = rewritten.retaining(|&id| !found.iter().any(|it| it.settles(id)));
             if number >= own {
@@ -469,12 +469,11 @@ impl Takedowns {
     }
 
     fn all(&self) -> Vec<&Takedown> {
-        self.at(false).chain(self.at(true)).collect()
+        self.at(true).chain(self.at(false)).collect()
     }
 
-    fn at(&self, foreign_places: bool) -> impl Iterator<Item = &Takedown> {
-        let places =
-            self.places.iter().rev().filter(move |it| (it.standing == Standing::Foreign) == foreign_places);
+    fn at(&self, own_places: bool) -> impl Iterator<Item = &Takedown> {
+        let places = self.places.iter().rev().filter(move |it| (it.standing == Standing::Own) == own_places);
         places.flat_map(ChangeFiles::entries).map(|it| it.1)
     }
 }
