@@ -389,7 +389,7 @@ def test_it_takes_no_lock_and_changes_no_file_of_a_job(up, tmp_path, folder):
 
         for path in (before := state()):
             fcntl.flock(locks.enter_context(path.open()), fcntl.LOCK_EX)
-        assert any(path.name.endswith("fetched.lock") for path in before)
+        assert any(path.suffix == ".fetched" for path in before)
         for manifest in (url, None):
             with reshuffle.open(folder, manifest, staging=staging) as data:
                 assert_holds(data, samples)
