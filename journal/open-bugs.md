@@ -57,10 +57,3 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_late_change_sends_no_sample_again_that_a_peer_holds` | A sample's keeper is [found by the present mixes](mixes.md#what-is-left). No fix was tried. |
 | `test_a_replacement_at_another_address_takes_over_a_standby_master` | [No list of masters may grow](masters-are-not-replenished.md) while a folder's list shows that a launch has stopped. |
 | `test_a_launch_outlasts_a_machine_that_freezes_in_a_rendezvous` | The head's agent waits 60 s for the frozen one, and then [fails, as it does with no `run`](hours-of-churn.md). |
-| `test_senders_stay_when_the_head_restarts_while_they_index` | `prepare_or_withdraw` takes a new head's "not yet" for a dismissal. |
-| `test_senders_stay_when_the_store_throttles_the_start_of_a_relaunch` | One probe of 5 s decides who sends, even for machines that hold their shares. |
-| `test_with_a_manifest_a_new_machine_takes_over_the_share_of_the_one_that_it_replaces` | `add_none_on_a_resume` bars every machine that was no sender before. |
-| `test_a_machine_on_a_slow_link_joins_a_relaunch_after_a_large_takedown` | A machine's first message has the whole record, and `HeadLink::poll` begins it again after 5 s with no answer. |
-| `test_the_head_does_not_get_a_large_takedown_from_every_machine` | The head unpacks each machine's list on the thread that sends its heartbeats. The test shows only that each sends one. |
-| `test_requests_to_a_web_server_do_not_grow_with_the_senders` | Each sender's machine lists the whole corpus. |
-| `test_the_replacement_of_a_masters_machine_does_not_read_the_whole_store` | `keep_manifest_late` indexes anew, though other machines have the manifest. |

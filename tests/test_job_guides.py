@@ -3,14 +3,9 @@
 import re
 from pathlib import Path
 
-import pytest
-
 import folder_bucket
 import rendezvous
 from pages import ROOT, code_blocks, paste
-
-# Each starts five or more torchruns, and takes most of a minute.
-pytestmark = pytest.mark.slow
 
 IMAGES, LANGUAGE = ROOT / "docs/image-job.md", ROOT / "docs/language-model-job.md"
 STEPS_AN_EPOCH = 31

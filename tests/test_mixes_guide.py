@@ -4,7 +4,6 @@ import json
 import re
 from collections import Counter
 
-import pytest
 import torch
 
 from pages import ROOT, code_blocks, paste
@@ -26,7 +25,6 @@ def test_the_language_model_anneals_at_a_relaunch_and_a_step_can_be_looked_at(tm
     assert {key.partition("/")[0] for key in shown} == {"help", "docstrings"}
 
 
-@pytest.mark.slow
 def test_a_mix_that_is_appended_at_a_relaunch_gives_the_weights_of_a_planned_one(tmp_path, monkeypatch):
     monkeypatch.setenv("RESHUFFLE_DIR", str(tmp_path / "jobs"))
     first, annealing, _ = code_blocks(GUIDE, "sh", SECTION)

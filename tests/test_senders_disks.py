@@ -1,5 +1,7 @@
 """Senders' copies on disks that are shared, full or damaged, and what is dealt to which."""
 
+# ruff: noqa: F811
+
 import os
 import subprocess
 import threading
@@ -11,30 +13,21 @@ from cluster import PATIENCE_S, output_of, wait_until
 from counted_bucket import SHARD_OF, random_rows
 from faults.device import mounted
 from launches import finish, train
-from test_automatic_senders import AUTO
+from open_bugs import bug_shows
+from test_automatic_senders import AUTO, have_senders
+from test_lasting_shares import ROOMY, count_bytes_by_host, host_of, is_for_samples, rows  # noqa: F401
 from test_shares import small_disk  # noqa: F401
-from test_store_passes import HOSTS, RELAY, is_from, job  # noqa: F401
-from test_store_requests import is_for_samples
+from test_store_passes import HOSTS, PEERS, RELAY, is_from, job  # noqa: F401
 
 pytestmark = pytest.mark.root
 
-ROOMY = {"slices": 20}
+# On a busy machine, a probe may be too late for its machine to become an automatic sender.
+with_four_senders = pytest.mark.parametrize("senders", [4, pytest.param("auto", marks=pytest.mark.slow)])
 
 
 @pytest.fixture
-def stored(job):  # noqa: F811
+def stored(job):
     return job
-
-
-@pytest.fixture
-def rows(stored):
-    """A job whose shards must be staged."""
-    stored.use_shards("jsonl", [0.4] * 24)
-    return stored
-
-
-def host_of(request):
-    return next((host for host in HOSTS if is_from(host, request)), None)
 
 
 def await_commands(machines):
@@ -52,24 +45,30 @@ def test_a_job_goes_on_though_a_damaged_mirror_cannot_be_deleted(stored):
         for rank, host in enumerate(HOSTS)
     ]
     stored.train(0)
-    with next(staging.rglob("*.mirror")).open("r+b") as mirror:
-        mirror.seek(5000)
-        mirror.write(bytes(900_000))
-    remount = ["mount", "-o", "remount,bind,ro", staging]
-    wait_until(lambda: subprocess.run(remount).returncode == 0, "nothing is being written there")
+    # The damage comes through another mount, and last, so that the sender cannot mend it in between.
+    (writable := stored.site.folder / "writable").mkdir()
+    subprocess.run(["mount", "--bind", staging, writable], check=True)
+    try:
+        remount = ["mount", "-o", "remount,bind,ro", staging]
+        wait_until(lambda: subprocess.run(remount).returncode == 0, "nothing is being written there")
+        with next(writable.rglob("*.mirror")).open("r+b") as mirror:
+            mirror.seek(5000)
+            mirror.write(bytes(900_000))
+    finally:
+        subprocess.run(["umount", "--lazy", writable], check=True)
     stored.train(1, 2, 3)
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("has_a_manifest", [False, True])
-def test_mirrors_leave_room_for_a_checkpoint_under_a_quota(stored, tmp_path, has_a_manifest):
+@pytest.mark.parametrize("transport", [RELAY, PEERS], ids=["relay", "peers"])
+def test_mirrors_leave_room_for_a_checkpoint_under_a_quota(stored, tmp_path, transport, has_a_manifest):
     stored.use_shards("tar", [0.8] * 80)
     (image := tmp_path / "image").touch()
     os.truncate(image, 2 << 30)
     with mounted(image, home := tmp_path / "home", "mkfs.btrfs", "-q"):
         subprocess.run(["btrfs", "quota", "enable", home], check=True)
         subprocess.run(["btrfs", "qgroup", "limit", "50M", home], check=True)
-        flags = (*RELAY, *(stored.manifest() if has_a_manifest else ()))
+        flags = (*transport, *(stored.manifest() if has_a_manifest else ()))
         machine = stored.start("a", 0, 1, "--staging", home / "staging", *flags)
         try:
             train([machine], 0, stored.samples)
@@ -100,17 +99,19 @@ def test_shards_of_a_few_samples_are_read_from_the_store_once(stored, monkeypatc
     assert stored.store.bytes <= 1.05 * stored.bytes
 
 
-def test_senders_divide_the_check_of_a_corpus_that_was_indexed_before_its_upload(stored, tmp_path):
+@with_four_senders
+def test_senders_divide_the_check_of_a_corpus_that_was_indexed_before_its_upload(stored, tmp_path, senders):
     stored.use_shards("tar", [2] * 12)
     output_of("index", tmp_path / "shards", "--manifest", tmp_path / "manifest")
-    stored.launch("--senders", 4, "--manifest", tmp_path / "manifest", slices=12)
+    stored.launch("--senders", senders, "--manifest", tmp_path / "manifest", slices=12)
     stored.train(0)
     finish(stored.machines)
     # The check's pass leaves the mirrors that the first epoch is sent from.
     assert stored.store.bytes <= 1.5 * stored.bytes
 
 
-def test_senders_that_share_a_staging_folder_stage_side_by_side(rows):
+@with_four_senders
+def test_senders_that_share_a_staging_folder_stage_side_by_side(rows, senders):
     def hold_until_all_read(request):
         if is_for_samples(request):
             readers.add(host_of(request))
@@ -120,9 +121,10 @@ def test_senders_that_share_a_staging_folder_stage_side_by_side(rows):
 
     flags, readers, are_all_reading = rows.manifest(), set(), threading.Event()
     rows.store.answer = hold_until_all_read
-    rows.launch("--senders", 4, *flags, "--staging", rows.site.folder / "shared", **ROOMY)
+    rows.launch("--senders", senders, *flags, "--staging", rows.site.folder / "shared", **ROOMY)
     wait_until(are_all_reading.is_set, "all read before any has an answer")
     rows.train(0)
+    assert all(have_senders(rows.machines))
 
 
 @pytest.mark.slow
@@ -140,12 +142,34 @@ def test_a_launch_begins_though_a_sender_that_shares_its_staging_folder_loses_th
     rows.train(0)
 
 
-def test_sources_of_one_file_each_are_divided_among_the_senders(rows):
+@with_four_senders
+def test_sources_of_one_file_each_are_divided_among_the_senders(rows, senders):
     rows.corpus = None
     rows.objects.clear()
     rows.objects |= {f"s{it}/a.jsonl": SHARD_OF["jsonl"](random_rows(it, 1)) for it in range(8)}
     sources = [word for it in range(8) for word in ("--source", f"s{it}=s3://bucket/s{it}")]
-    rows.launch("--senders", 4, *sources, "--readers", 8, **ROOMY)
+    read = count_bytes_by_host(rows.store)
+    rows.launch("--senders", senders, *sources, "--readers", 8, **ROOMY)
     await_commands(rows.machines)
+    assert read.total() >= sum(map(len, rows.objects.values()))
+    assert max(read.values()) <= read.total() / 2, read
     for host in HOSTS:
         assert len(list(rows.site.folder.glob(f"{host}/cache/reshuffle/staged/*/*.samples"))) == 2
+
+
+@pytest.mark.slow
+def test_one_compressed_shard_that_only_all_disks_together_can_hold_is_read_once(stored):
+    stored.use_shards("jsonl.zst", [64])
+    stored.launch("--senders", 4, *RELAY)
+    with bug_shows():
+        stored.train(0, 1)
+        stored.assert_read_once()
+
+
+@pytest.mark.slow
+def test_senders_with_unequal_disks_that_together_have_room_read_the_store_once(stored):
+    stored.mount(stored.site.folder / "d", 3.4 * stored.slice_bytes)
+    stored.launch("--senders", 4, *RELAY, slices=12)
+    stored.train(0, 1, 2)
+    with bug_shows():
+        stored.assert_read_once()

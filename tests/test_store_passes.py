@@ -274,8 +274,8 @@ def test_a_slow_senders_mirrors_are_waited_for(job):
     job.assert_read_once()
 
 
-def test_a_download_that_outlasts_the_launch_timeout_is_no_standstill(job):
-    """Of several senders, one whose turns came last would lose its work as slow, and that be read again."""
+@pytest.mark.parametrize(("senders", "slices"), [(1, 8.5), pytest.param(4, 4.9, marks=pytest.mark.slow)])
+def test_a_download_that_outlasts_the_launch_timeout_is_no_standstill(job, senders, slices):
     flags, one_at_a_time = job.manifest(), threading.Lock()
 
     def take_a_turn(*_):
@@ -284,7 +284,7 @@ def test_a_download_that_outlasts_the_launch_timeout_is_no_standstill(job):
         return 0
 
     job.store.delay = take_a_turn
-    job.launch("--senders", 1, *RELAY, *flags, "--launch-timeout", "10s", slices=8.5)
+    job.launch("--senders", senders, *RELAY, *flags, "--launch-timeout", "10s", slices=slices)
     job.train(0)
     job.assert_read_once()
 

@@ -11,9 +11,7 @@ from cluster import TORCHRUN, free_port
 from test_examples import EXAMPLES
 
 
-@pytest.mark.parametrize(
-    "transport", ["peers", *(pytest.param(it, marks=pytest.mark.slow) for it in ("relay", "multicast"))]
-)
+@pytest.mark.parametrize("transport", ["peers", "relay", "multicast"])
 def test_the_language_model_learns_and_after_a_power_cut_ends_with_the_same_weights(
     site, tmp_path, transport
 ):

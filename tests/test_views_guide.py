@@ -33,7 +33,6 @@ def test_the_example_learns_from_the_good_images(tmp_path):
     assert float(re.search(r"saved step 200, in epoch \d+: accuracy (.*)", printed)[1]) > 0.85
 
 
-@pytest.mark.slow
 def test_the_example_resumes_exactly_and_does_worse_on_the_whole_corpus(tmp_path):
     (commands,) = code_blocks(GUIDE, "sh", "An example with images")
     launch = commands[commands.index("reshuffle run") :].rstrip()

@@ -113,6 +113,15 @@ impl Rack {
         Ok(world.next_period()?.lasts)
     }
 
+    /// The rack runs on, and only the first worker is cut off from it. Returns how long it is until the next epoch.
+    pub fn wait_behind_a_cut(self) -> Result<Duration, String> {
+        let mut world = self.job(FOR_GOOD, PeerSettings::default())?;
+        for owner in (0..self.workers).filter(|&it| self.has(it, self.workers)) {
+            world.network.wall_off(Host::Worker(0), Host::Worker(owner), world.now + FOR_GOOD);
+        }
+        Ok(world.next_period()?.lasts)
+    }
+
     /// Returns the period before a pause of the rack, and the three after the one that it falls into.
     pub fn periods_around_a_pause(self) -> Result<(Period, Vec<Period>), String> {
         // The cap makes an exchange take seconds, so that chance has little part in a period.

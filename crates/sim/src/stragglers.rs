@@ -102,6 +102,8 @@ pub struct Upsets {
     pub has_damage: bool,
     /// Two steps' time later, every other worker restarts.
     pub has_restarts: bool,
+    /// At that time, the master restarts.
+    pub has_a_new_master: bool,
     /// The job has readers, and dropped a sample some epochs ago.
     pub has_an_old_drop: bool,
 }
@@ -168,6 +170,9 @@ pub fn bytes_around_a_run_on(upsets: Upsets) -> Result<u64, String> {
     ensure!(has_run_on || !upsets.has_a_straggler, "script: the link has not run on");
     if upsets.has_restarts {
         (1..8).for_each(|worker| world.stop(Host::Worker(worker), STEP / 10, true));
+    }
+    if upsets.has_a_new_master {
+        world.stop(Host::Master(0), STEP / 10, true);
     }
     ensure!(world.run_until(world.now + 60 * STEP, releases(released + 2))?, "stuck: no epoch follows");
     let totals = &world.judge.link.payload_by_release;

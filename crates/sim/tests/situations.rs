@@ -45,7 +45,8 @@ fn after_a_wipe_a_read_does_not_wait_for_samples_that_the_stream_has_brought() {
 /// The stream has filled the sender's window, which must not make the relay take that sender for a slow one.
 #[test]
 fn a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender() {
-    assert_eq!(reshuffle_sim::breach_in_other_courses(400_390_060_506, 0..20), None);
+    let job = 400_390_060_506;
+    assert_eq!([0..20, job..job + 1].map(|it| reshuffle_sim::breach_in_other_courses(job, it)), [None, None]);
 }
 
 #[test]
@@ -77,10 +78,18 @@ fn a_worker_that_is_ahead_is_not_ready_for_a_new_master_on_old_hashes() {
 fn workers_that_restart_ahead_of_a_release_keep_what_the_next_stream_has_brought() {
     for has_an_old_drop in [false, true] {
         let upsets =
-            |has_restarts| Upsets { has_a_straggler: true, has_restarts, has_an_old_drop, has_damage: false };
+            |has_restarts| Upsets { has_a_straggler: true, has_restarts, has_an_old_drop, ..Upsets::default() };
         let [calm, restarted] = [false, true].map(|it| bytes_around_a_run_on(upsets(it)).unwrap());
         assert!(restarted <= calm + calm / 10, "{restarted} bytes with the restarts, and {calm} without");
     }
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_new_master_has_nothing_sent_again_that_waits_for_a_slow_worker() {
+    let upsets = |has_a_new_master| Upsets { has_a_straggler: true, has_a_new_master, ..Upsets::default() };
+    let [calm, restarted] = [false, true].map(|it| bytes_around_a_run_on(upsets(it)).unwrap());
+    assert!(restarted <= calm + calm / 10, "{restarted} bytes with a new master, and {calm} without");
 }
 
 #[test]
