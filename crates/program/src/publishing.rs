@@ -3,7 +3,7 @@
 //! The name keeps its meaning: takedowns and changes stay beside it, and a manifest that is replaced is kept with a suffix.
 //! The takedowns hold for the new one before any launch can see it.
 
-use std::fs;
+use std::{cell::Cell, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use reshuffle_corpus::{
@@ -17,12 +17,13 @@ use crate::{
     takedowns::Takedowns,
 };
 
-/// The manifest of the corpus as it is now, once it is at `place`. With it comes where any former one now lies.
+/// The manifest of the corpus as it is now, once it is at `place`. With it come where any former one now lies,
+/// and any takedowns.
 pub fn index_at(
     place: &ManifestPlace,
     corpus: &CorpusSpec,
     options: &IndexOptions,
-) -> Result<(Manifest, Option<ManifestPlace>)> {
+) -> Result<(Manifest, Option<ManifestPlace>, Option<Takedowns>)> {
     let found = match place {
         // Indexing says what is wrong with a path, and replaces a damaged manifest.
         ManifestPlace::Path(path) => Manifest::open(path).ok(),
@@ -33,10 +34,14 @@ pub fn index_at(
     };
     let (found, home) = (found.map(|it| place.check_kind(None, it)).transpose()?, place.home()?);
     let leads_elsewhere = home.to_string() != place.to_string();
+    let (takedowns, followed) = (Takedowns::read_for_indexing(place).ok(), Cell::new(None));
+    let has_takedowns = takedowns.as_ref().map_or(found.is_some(), |it| !it.is_empty());
     let follow = |made: &Manifest| {
         let context =
             || format!("the takedowns of {place} cannot follow their samples into its new manifest");
-        Takedowns::follow_into(place, made, found.as_ref(), &corpus.location).with_context(context)
+        Takedowns::follow_into(place, made, found.as_ref(), &corpus.location)
+            .map(|it| followed.set(it))
+            .with_context(context)
     };
     if let Some(found) = &found {
         ensure!(
@@ -46,11 +51,10 @@ pub fn index_at(
             found.selection()
         );
         // Without the files that hold only taken-down samples, indexing would make a manifest that no job of this one can use.
-        let has_takedowns =
-            Takedowns::read(place).is_ok_and(|it| !it.is_empty() && it.apply_to(found).is_ok());
-        if (leads_elsewhere || has_takedowns) && found.selection() == corpus.selection {
+        let are_applied = takedowns.is_some_and(|it| !it.is_empty() && it.apply_to(found).is_ok());
+        if (leads_elsewhere || are_applied) && found.selection() == corpus.selection {
             match hold_to(corpus, found, Strays::RefuseUnderAnyName) {
-                Ok(()) => return follow(found).map(|()| (found.clone(), None)),
+                Ok(()) => return follow(found).map(|()| (found.clone(), None, followed.take())),
                 Err(error) if error.is_transient() => bail!(error),
                 Err(_) => {}
             }
@@ -62,7 +66,6 @@ pub fn index_at(
          leads; to index anew, give --manifest {home}"
     );
     let former = found.as_ref().map(Manifest::digest);
-    let has_takedowns = Takedowns::read_for_indexing(place).map_or(found.is_some(), |it| !it.is_empty());
     let made = match place {
         ManifestPlace::Path(path) => {
             let made = match has_takedowns {
@@ -84,7 +87,7 @@ pub fn index_at(
     // The first may have come meanwhile.
     (!has_takedowns).then(|| follow(&made)).transpose()?;
     let aside = former.filter(|it| *it != made.digest()).map(|it| place.set_aside_as(it)).transpose()?;
-    Ok((made, aside))
+    Ok((made, aside, followed.take()))
 }
 
 /// Replaces only the `former` manifest, which was there when indexing began.

@@ -340,13 +340,13 @@ impl Takedowns {
         whole: &Manifest,
         former: Option<&Manifest>,
         corpus: &Location,
-    ) -> Result<()> {
-        let Some(mut takedowns) = Self::to_follow(place, whole)? else { return Ok(()) };
+    ) -> Result<Option<Self>> {
+        let Some(mut takedowns) = Self::to_follow(place, whole)? else { return Ok(None) };
         if let Err(error) = note_all(&takedowns.all(), whole, &takedowns.home) {
             logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
         }
         takedowns.mark_new_bytes(whole, former.filter(|it| it.digest() != whole.digest()), corpus)?;
-        takedowns.demand_their_manifests(whole, &takedowns.down_in(whole)?)
+        takedowns.demand_their_manifests(whole).map(|()| Some(takedowns))
     }
 
     fn down_in(&self, whole: &Manifest) -> Result<SampleSet, CorpusError> {
@@ -386,14 +386,15 @@ impl Takedowns {
     }
 
     /// Fails if rows of this new manifest may be taken down, and the manifest that would show it is missing.
-    fn demand_their_manifests(&self, whole: &Manifest, down: &SampleSet) -> Result<()> {
+    fn demand_their_manifests(&self, whole: &Manifest) -> Result<()> {
+        let has_rows = whole.has_rows();
         let own = self.places.last().into_iter().flat_map(ChangeFiles::entries).map(|it| it.1);
-        for takedown in own.filter(|it| it.made_on() != whole.digest()) {
+        for takedown in own.filter(|it| it.made_on() != whole.digest() && has_rows) {
             let former = place_of_former(&self.home, takedown.made_on());
             ensure!(
                 !former.is_shown_absent()
                     || open_by_digest(&self.home, takedown.made_on())?.is_some()
-                    || !takedown.needs_its_manifest(whole, down)?,
+                    || !takedown.needs_its_manifest(whole, &self.down_in(whole)?)?,
                 "some samples that were taken down are not found in the corpus; copy the manifest that they were taken down \
                  from to {former}, and run this again. If that is lost, and the corpus no longer has them, write {{}} \
                  into a file of that name"

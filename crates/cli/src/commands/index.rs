@@ -8,7 +8,6 @@ use reshuffle_program::{
     flags, indexing, logging,
     pinning::ManifestPlace,
     publishing,
-    takedowns::Takedowns,
     units::show_bytes,
 };
 
@@ -48,9 +47,8 @@ pub fn run(args: Args) -> Result<()> {
     let view = corpus.view.as_ref().map(|name| args.lists.open().map(|lists| (name, lists))).transpose()?;
     let staging = (!args.no_staging).then(|| corpus.staging_path());
     let options = IndexOptions { refresh: true, staging, ..corpus.index_options() };
-    let (manifest, former) = publishing::index_at(&place, &corpus, &options)?;
-    // A launch says what is wrong with takedowns that cannot be read.
-    if let Some(takedowns) = Takedowns::read(&place).ok().filter(|it| !it.is_empty()) {
+    let (manifest, former, takedowns) = publishing::index_at(&place, &corpus, &options)?;
+    if let Some(takedowns) = takedowns {
         let down = takedowns.apply_to(&manifest).with_context(|| format!("no job can use {place} yet"))?;
         logging::notice(&format!("{} of its samples are taken down", SampleSet::union(&down).len()));
     }
