@@ -42,3 +42,17 @@ The periods differ by less than these machines' noise, so the slowing by a third
 So the others waited under 15 s. The leader was not among the lost; only the simulation and one computer have had that case.
 
 No trainer of 127 machines got a wrong byte or an error in the three runs. The head's record was not kept, so we did not check that each epoch's slices add up to the corpus. The runs took 56 core-hours.
+
+## What the fixes cost the main job
+
+These are the rows of [one machine](the-main-job-with-slow-machines.md#one-machine), side by side, in three runs in turn with new seeds. The host withheld more of the cores' time from the new build, above all in its first run.
+
+| median period over the bytes' time | 0.5.0 | before the fixes, with other seeds | 6ed370480 |
+|---|---|---|---|
+| `ring`, nobody slow | 1.020, 1.022, 1.020 | 1.011, 1.018, 1.012 | 1.023, 1.017, 1.013 |
+| `ring` | 1.266, 1.216, 1.227 | 1.083, 1.072, 1.113 | 1.136, 1.116, 1.096 |
+| `grid` | 1.581, 1.591, 1.576 | 1.186, 1.205, 1.227 | 1.222, 1.223, 1.214 |
+| one slow relay of 32 | 3.387, 3.254, 3.220 | 1.072, 1.059, 1.095 | 1.066, 1.065, 1.092 |
+| `peers`, over its bound | 1.196, 1.159, 1.204 | 1.140, 1.168, 1.170 | 1.127, 1.099, 1.135 |
+
+`ring` is 3% higher than before, which these runs cannot tell from the seeds and the host. The other rows lost nothing.

@@ -35,3 +35,17 @@ With 32 shards the first batch came after 4.3 to 4.4 s in four runs, and in turn
 **It costs epoch 0 about 0.4 s:** 9.3 to 9.6 s, against 8.9 to 9.2. That is the part of the port which stays unused while trainers start, so it is paid without an early start too.
 
 If all copies are whole before trainers ask, the epoch's stream begins unasked, and is not paced. The first reads then compete with it as before.
+
+## On a quiet machine
+
+Four machines with ports of 500 Mbit/s read 1 GB of tar shards, with samples of 110 kB. Cells are seconds from the launch, in three runs in turn on 32 idle cores.
+
+| | 0.5.0 | e5c2c4983 |
+|---|---|---|
+| manifest and early start: the first batch | 5.97, 4.44, 5.98 | 4.02, 4.86, 4.51 |
+| the same: the end of epoch 0 | 8.70, 9.50, 8.66 | 9.32, 8.98, 9.49 |
+| default flags: the end of epoch 0 | 11.02, 10.77, 9.79 | 8.77, 11.14, 10.61 |
+| WebDataset beside those: the end of epoch 0 | 7.17, 7.45, 7.02 | 7.27, 7.01, 6.81 |
+
+The first batch is about back at 0.4.0's 4.4 s, and that epoch ends 0.6 s later. With default flags epoch 0 took 1.21, 1.59 and 1.56 times WebDataset's time, **against an aim of 1.5.** 0.5.0 had 1.54, 1.45 and 1.39.
+In both builds the command starts after 5.2 to 7.6 s, where the ports need 4.0 s. That spread was not traced.
