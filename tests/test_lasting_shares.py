@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from cluster import wait_until
-from counted_bucket import Port
+from cluster import output_of, wait_until
+from counted_bucket import SHARD_OF, Port, random_rows, tar_of
 from launches import finish, train
 from test_automatic_senders import AUTO, have_senders
 from test_shares import small_disk  # noqa: F401
@@ -182,3 +182,63 @@ def test_the_replacement_of_a_masters_machine_does_not_read_the_whole_store(job,
     wait_until(lambda: "master" in machines[2].nodes(), "it has taken over the master")
     assert ("sender" in machines[2].nodes()) == (senders == 3)
     assert read["c"] <= job.bytes / 2
+
+
+def mirrors_with(job, data):  # noqa: F811
+    return [it for it in job.mirrors() if data in it.read_bytes()]
+
+
+def test_a_new_job_leaves_no_mirror_of_a_rewritten_shard_with_its_last_holder(job):  # noqa: F811
+    job.objects.clear()
+    shards = [random_rows(number, 2) for number in range(8)]
+    job.objects |= {f"{number:02}.tar": tar_of(rows) for number, rows in enumerate(shards)}
+    for flags in [(), ("--new-job",)]:
+        job.launch(*AUTO, "--job", "j", *flags, **ROOMY)
+        await_workers(job.machines)
+        assert bool(mirrors_with(job, shards[3][-1])) == (not flags)
+        finish(job.machines)
+        job.objects["03.tar"] = tar_of(shards[3][:-2])
+
+
+def test_a_file_that_is_refused_leaves_no_stripes(job):  # noqa: F811
+    job.objects.clear()
+    job.objects["a.tar"] = tar_of(first := random_rows(0, 48))
+    flags = job.manifest()
+    job.objects["a.tar"] = tar_of(first[1:] + first[:1])
+    job.launch(*AUTO, *flags, **ROOMY)
+    assert [it.exit_code() for it in job.machines] == [2] * len(HOSTS)
+    assert "a.tar" in job.machines[0].log.read_text()
+    assert job.mirrors() == []
+
+
+def test_a_machine_that_cannot_see_the_takedowns_gets_no_share(rows):
+    (share := rows.site.folder / "share").mkdir()
+    output_of("index", "s3://bucket", "--no-staging", "--manifest", share / "manifest")
+    hide = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs "$0" && exec "$@"', share]
+    rows.machines = [
+        rows.start(host, rank, 3, *AUTO, "--manifest", share / "manifest", prefix=hide * (host == "b"))
+        for rank, host in enumerate("abc")
+    ]
+    rows.train(0)
+    assert have_senders(rows.machines) == [True, False, True]
+
+
+def test_an_earlier_share_of_another_source_makes_room(job):  # noqa: F811
+    job.corpus = None
+    job.objects.clear()
+    job.objects |= {f"{name}/0.jsonl": SHARD_OF["jsonl"](random_rows(ord(name), 4)) for name in "wxyz"}
+    sources = [word for name in "wxyz" for word in ("--source", f"{name}=s3://bucket/{name}")]
+    for hosts in ["abcd", "edcba"]:
+        for host in hosts:
+            if not (staging := job.site.folder / f"staging-{host}").exists():
+                job.mount(staging, 7e6)
+        flags = ("--job", "j", "--readers", 20, "--senders", len(hosts), *sources)
+        job.machines = [
+            job.start(host, rank, len(hosts), *flags, RESHUFFLE_STAGING=job.site.folder / f"staging-{host}")
+            for rank, host in enumerate(hosts)
+        ]
+        for machine in job.machines:
+            machine.tell(0)
+        for machine in job.machines:
+            machine.answer()
+        finish(job.machines)

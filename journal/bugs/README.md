@@ -421,6 +421,13 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines forgot their shares](launches/machines-forgot-their-shares.md)
 - [Every automatic sender listed the corpus](launches/every-sender-listed-the-corpus.md)
 - [A new head or master read the whole store for a manifest that others had](launches/a-manifest-was-made-again.md)
+- [A holder kept the mirror of a rewritten shard](launches/a-holder-kept-a-rewritten-shard.md)
+- [A refused file left stripes under the name of the right one](launches/a-refused-file-left-stripes.md)
+- [A sender that could not see `--manifest` kept taken-down samples](launches/a-sender-could-not-see-the-takedowns.md)
+- [An earlier share of another source took a sender's room](launches/an-earlier-share-of-another-source.md)
+- [A pause during indexing dismissed sound senders](launches/a-pause-dismissed-senders.md)
+- [A shortage that left one thread free aborted `run`](launches/one-free-thread-aborted-run.md)
+- [Mirrors did not give way to a mixture's manifest](launches/mirrors-and-a-mixtures-manifest.md)
 - [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)

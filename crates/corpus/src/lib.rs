@@ -89,7 +89,7 @@ pub use source::{
 };
 pub use staging::{
     Erasure, RoomKeeper, StagingDisk, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,
-    needed_work, room_beside_staged_copies, room_for_copies, unstage_for_the_worker,
+    needed_work, needed_write, room_beside_staged_copies, room_for_copies, unstage_for_the_worker,
 };
 pub use synthetic::Synthetic;
 pub use view::{Lists, ViewDraft};

@@ -9,13 +9,13 @@ use crate::{
     CorpusError, IndexProgress, Location, Manifest, NamedSource,
     hashing::IndexedFile,
     in_store::sources_in_a_store,
-    manifest::{Entry, Origin, StagedFile},
+    manifest::{Entry, Files, Origin, StagedFile},
     mixture::{Joined, Member, staging_of, with_manifests},
     progress::ProgressMeter,
     reader::{FileCorpus, SyntheticCorpus},
     sharing::{Deal, Sharing, read_alone},
     source::{self, Patience, Storage},
-    staging::{LEAST_FILE_BYTES, StagingFolder, restore},
+    staging::{LEAST_FILE_BYTES, LockedFolder, StagingFolder, restore},
     view::ViewCorpus,
 };
 
@@ -40,16 +40,30 @@ pub fn stage(
             location.refuse_path_inside("the staging folder", folder)?;
         }
         let mut later = sharing.cloned();
-        return with_manifests(sources, manifest)?.try_for_each(|(source, part)| {
+        let parts = Vec::from_iter(with_manifests(sources, manifest)?.map(|(source, part)| {
             let folder = staging_of(source, &part.selection(), folder);
-            stage(
-                Sharing::next_for(&mut later, part).as_ref(),
-                &source.location,
-                part,
-                &folder,
-                patience,
-                progress,
-            )
+            (Sharing::next_for(&mut later, part), &source.location, part, folder)
+        }));
+        let stage_all = || {
+            parts.iter().try_for_each(|(sharing, location, part, folder)| {
+                stage(sharing.as_ref(), location, part, folder, patience, progress)
+            })
+        };
+        return stage_all().or_else(|error| {
+            if sharing.is_none() || !matches!(error, CorpusError::NoRoomToStage { .. }) {
+                return Err(error);
+            }
+            // The sources are dealt together, so an earlier share may lie in any of their folders.
+            for (sharing, location, part, folder) in parts.iter().filter(|it| it.3.is_dir()) {
+                if let (Some(sharing), Origin::Files(files)) = (sharing, part.origin()) {
+                    remove_an_earlier_share(
+                        sharing,
+                        files,
+                        &StagingFolder::new(folder).lock_shared(location)?,
+                    );
+                }
+            }
+            stage_all()
         });
     }
     if manifest.is_all_dropped() {
@@ -78,11 +92,10 @@ pub fn stage(
         folder.free_abandoned_room();
         let locked =
             if sharing.is_some() { folder.lock_shared(location) } else { folder.lock(location, &meter) }?;
-        // After ranks have changed, this folder holds another's share. A newer copy is that of a sender which uses it too.
-        if let Some(started_at) = sharing.and_then(Sharing::started_at)
+        if let Some(sharing) = sharing
             && locked.check_room(missing().iter().map(|it| it.copy.bytes + LEAST_FILE_BYTES).sum()).is_err()
         {
-            locked.remove_if_older(files.staged.iter().filter(|it| !is_own(it)), started_at);
+            remove_an_earlier_share(sharing, files, &locked);
         }
         restore(&*source, files, missing(), &locked, &meter)?;
         // Only now is this known to be the corpus as it is, and the other copies to be of an earlier state.
@@ -93,17 +106,30 @@ pub fn stage(
     sharing.map_or_else(stage, |sharing| sharing.while_staging(stage))
 }
 
+/// Deletes the copies that are now another sender's. A newer one is that of a sender which uses this folder too.
+fn remove_an_earlier_share(sharing: &Sharing, files: &Files, folder: &LockedFolder) {
+    let deal = Deal::of_indexed(files, sharing.loads());
+    if let Some(started_at) = sharing.started_at() {
+        folder.remove_if_older(
+            files.staged.iter().filter(|it| !sharing.is_own(&deal, &it.file.path)),
+            started_at,
+        );
+    }
+}
+
 /// Readies the share of a sender that has only answered for it, and has taken the manifest from another. Fails if this
 /// machine cannot read files that the other could. Whatever else is wrong with the corpus is the other's to judge.
+/// If the manifest `is_new`, and so of the corpus as it is, the copies of earlier files are deleted.
 pub fn take_up_share(
     sharing: &Sharing,
+    is_new: bool,
     location: &Location,
     manifest: &Manifest,
     folder: &Path,
     progress: &(dyn Fn(IndexProgress) + Sync),
 ) -> Result<(), CorpusError> {
     let sources = sources_in_a_store(location, manifest.whole(), folder);
-    for (part, files, folder) in sources.iter().filter(|_| sharing.has_read()) {
+    for (part, files, folder) in sources.iter().filter(|_| is_new || sharing.has_read()) {
         let indexed = IndexedFile::all_in(part, files)?;
         if let Some(cause) = sharing.failure(|path| indexed.contains_key(path)) {
             let problem = format!("has failed at a file that another could index ({cause})");

@@ -1,11 +1,11 @@
 //! The machine of an automatic sender, before the start. It never lists, indexes or judges the corpus: it answers for its
 //! share while others do, and then takes the first sender's manifest.
 
-use std::{panic, sync::Arc, thread::JoinHandle};
+use std::{panic, sync::Arc, thread::JoinHandle, time::Duration};
 
-use anyhow::{Context, Result};
-use reshuffle_corpus::{Edition, Manifest, claim_copies, default_staging_root, start_the_pool};
-use reshuffle_program::{corpus::CorpusSpec, sharing};
+use anyhow::{Context, Result, ensure};
+use reshuffle_corpus::{Edition, Manifest, StorePace, claim_copies, default_staging_root, start_the_pool};
+use reshuffle_program::{corpus::CorpusSpec, pinning::ManifestPlace, sharing};
 
 use super::{
     Launch,
@@ -23,6 +23,24 @@ pub struct Holder {
     pub manifest: Option<Manifest>,
     /// The folder is another job's until the start, so the manifest is not yet kept there.
     pub is_unkept: bool,
+}
+
+/// This machine's pace without its own pauses, which say nothing of how the store serves it.
+#[derive(Default)]
+pub struct AwakePace {
+    last_busy: Duration,
+    paused: Duration,
+}
+
+impl AwakePace {
+    /// It is read many times within this, so a longer step was a pause.
+    const LONGEST_STEP: Duration = Duration::from_secs(1);
+
+    pub fn of(&mut self, pace: StorePace) -> StorePace {
+        let step = pace.busy.saturating_sub(std::mem::replace(&mut self.last_busy, pace.busy));
+        self.paused += step.saturating_sub(Self::LONGEST_STEP);
+        StorePace { busy: pace.busy.saturating_sub(self.paused), ..pace }
+    }
 }
 
 impl Launch {
@@ -49,18 +67,32 @@ impl Launch {
         }
         let Some((edition, share)) = preparation.edition.zip(preparation.share) else { return Ok(None) };
         if holder.taking.is_none() && holder.wanted != Some((edition, share)) {
+            // A last holder has passed no probe, and must see the takedowns too.
+            if let Some(place @ ManifestPlace::Path(_)) = &self.args.manifest {
+                ensure!(!place.is_shown_absent(), "there is no manifest at {place}; mount its share");
+            }
             let sharing = Some(self.sharing(preparation, meeting)?.context("the head names no such share")?);
             let corpus =
                 CorpusSpec { sharing, ..self.args.corpus() }.staged_by_default_in(default_staging_root());
-            let folders = self.staging_folders();
+            // A `--manifest` may be older than the copies of another job.
+            let (folders, is_new) =
+                (self.staging_folders(), preparation.is_edition_new && self.args.manifest.is_none());
             // Another machine may share the folder, and begin before this one's sender has opened it.
             let take = move || {
                 start_the_pool();
-                sharing::prepare_share(&corpus, edition).inspect(|_| claim_copies(&folders))
+                sharing::prepare_share(&corpus, edition, is_new).inspect(|_| claim_copies(&folders))
             };
             holder.taking = Some(Signals::kept_from_threads(|| reshuffle_threads::spawn(take)));
             holder.wanted = Some((edition, share));
         }
         Ok(holder.taking.is_none().then_some(Stage::Holds(edition, share)))
     }
+}
+
+#[test]
+fn a_pause_does_not_count_as_time_that_the_store_took() {
+    let mut pace = AwakePace::default();
+    let busy =
+        [1, 2, 27, 28].map(|it| pace.of(StorePace { busy: Duration::from_secs(it), ..StorePace::default() }));
+    assert_eq!(busy.map(|it| it.busy.as_secs()), [1, 2, 3, 4]);
 }

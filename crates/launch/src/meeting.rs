@@ -87,7 +87,7 @@ impl Launch {
         let mut arrival = Arrival { last_heads_command, record, ..self.arrival(head.ip())? };
         let share = self.offer_a_share(&mut arrival)?;
         let probe = (share.is_some() && arrival.settings.automatic_senders > 0)
-            .then(|| Probe::make(self.args.location()));
+            .then(|| Probe::make(self.args.location(), self.args.manifest.clone()));
         if let Some(probe) = &probe {
             (arrival.reads_the_store, arrival.room) = (probe.has_passed, self.room()?);
         }

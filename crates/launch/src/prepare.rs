@@ -28,7 +28,7 @@ use super::{
     etcd::{Stranger, decisions_in},
     fence::Claimant,
     folder::Clearing,
-    holder::Holder,
+    holder::{AwakePace, Holder},
     job::{check_settings, identify, votes_for_confirmed_changes},
     keeper::Signals,
     manifest::{Indexed, Stored, index_anew},
@@ -80,6 +80,7 @@ struct Findings {
     /// This machine has been asked to prepare for an automatic sender, and has not given that up.
     is_an_automatic_sender: bool,
     holder: Holder,
+    pace: AwakePace,
     surveying: Option<JoinHandle<Option<Survey>>>,
     survey: Option<Survey>,
     /// The user has heard that it has no room for an automatic sender.
@@ -147,7 +148,9 @@ impl Launch {
             && !start.roles.has(NodeKind::Sender)
             && meeting.probe.as_ref().is_some_and(|it| !it.has_passed)
         {
-            logging::notice("this machine could not read the corpus's store, so it runs no automatic sender");
+            logging::notice(
+                "this machine could not read the corpus's store or --manifest, so it runs no automatic sender",
+            );
         }
         self.folder.check_is_ours_alone()?;
         let clearing = self.folder.clearing_for(&self.args.request(), &start)?;
@@ -288,7 +291,7 @@ impl Launch {
                     if let (None, Some(preparation)) = (&awaited, &to_prepare) {
                         let readiness = self.prepare_or_withdraw(preparation, found, meeting)?;
                         if preparation.takes_progress && self.settings().automatic_senders > 0 {
-                            meeting.attendee.report_pace(store_pace());
+                            meeting.attendee.report_pace(found.pace.of(store_pace()));
                         }
                         let edition = *self.settled_on.lock().expect("nothing panics under it");
                         if let Some(edition) = edition.filter(|_| {

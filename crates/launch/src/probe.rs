@@ -7,6 +7,7 @@ use std::{
 };
 
 use reshuffle_corpus::Location;
+use reshuffle_program::pinning::ManifestPlace;
 
 use super::{keeper::Signals, rendezvous::STORE_ANSWERS_WITHIN};
 
@@ -16,6 +17,8 @@ const PAUSES_IN_THE_WAIT: u32 = 4;
 
 pub struct Probe {
     location: Location,
+    /// A sender must see the takedowns beside it, to erase those samples.
+    manifest: Option<ManifestPlace>,
     answers: (Sender<bool>, Receiver<bool>),
     began_at: Instant,
     due_at: Instant,
@@ -24,10 +27,16 @@ pub struct Probe {
 
 impl Probe {
     /// Waits a while for the first answer.
-    pub fn make(location: Location) -> Self {
+    pub fn make(location: Location, manifest: Option<ManifestPlace>) -> Self {
         let now = Instant::now();
-        let mut probe =
-            Self { location, answers: mpsc::channel(), began_at: now, due_at: now, has_passed: false };
+        let mut probe = Self {
+            location,
+            manifest,
+            answers: mpsc::channel(),
+            began_at: now,
+            due_at: now,
+            has_passed: false,
+        };
         probe.repeat();
         probe.has_passed = probe.answers.1.recv_timeout(STORE_ANSWERS_WITHIN).unwrap_or(false);
         probe
@@ -51,8 +60,10 @@ impl Probe {
     }
 
     fn repeat(&mut self) {
-        let (location, send) = (self.location.clone(), self.answers.0.clone());
-        let read = move || _ = send.send(location.can_be_read_from_stores());
+        let (location, manifest, send) =
+            (self.location.clone(), self.manifest.clone(), self.answers.0.clone());
+        let sees_the_manifest = move || manifest.is_none_or(|it| it.exists().unwrap_or(false));
+        let read = move || _ = send.send(location.can_be_read_from_stores() && sees_the_manifest());
         Signals::kept_from_threads(|| reshuffle_threads::spawn(read));
         self.due_at = Instant::now() + LEAST_PAUSE.max(self.began_at.elapsed() / PAUSES_IN_THE_WAIT);
     }

@@ -87,12 +87,13 @@ pub fn offer_kept(server: &ShareServer, path: &Path) {
 }
 
 /// For a sender that neither lists nor judges the corpus: takes this manifest from the others, and stages its share.
-pub fn prepare_share(corpus: &CorpusSpec, edition: Edition) -> Result<Manifest> {
+/// For `is_new`, see [`take_up_share`].
+pub fn prepare_share(corpus: &CorpusSpec, edition: Edition, is_new: bool) -> Result<Manifest> {
     let sharing = corpus.sharing.as_ref().context("this machine has no share")?;
     let manifest = take_manifest(sharing, corpus, edition)?
         .context("no other machine has passed the job's manifest on")?;
     let folder = corpus.selecting_as(&manifest).staging_path();
-    with_progress(|progress| take_up_share(sharing, &corpus.location, &manifest, &folder, progress))?;
+    with_progress(|progress| take_up_share(sharing, is_new, &corpus.location, &manifest, &folder, progress))?;
     Ok(manifest)
 }
 

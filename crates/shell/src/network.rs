@@ -258,7 +258,7 @@ impl Network {
     /// master at once.
     pub fn reject_callers_during<T: Send>(&mut self, work: impl FnOnce() -> T + Send) -> io::Result<T> {
         thread::scope(|scope| {
-            let (working, mut events) = (scope.spawn(work), Events::with_capacity(16));
+            let (working, mut events) = (reshuffle_threads::spawn_in(scope, work), Events::with_capacity(16));
             while !working.is_finished() {
                 self.wait(&mut events, if self.has_callers { Duration::ZERO } else { CHECK_WORK_EVERY })?;
                 self.links.close_all();
@@ -274,7 +274,8 @@ impl Network {
         work: impl FnOnce() -> T + Send,
     ) -> io::Result<T> {
         thread::scope(|scope| {
-            let (working, mut events) = (scope.spawn(work), Events::with_capacity(256));
+            let (working, mut events) =
+                (reshuffle_threads::spawn_in(scope, work), Events::with_capacity(256));
             while !working.is_finished() {
                 let has_work = self.has_callers || self.links.has_work(|_| true);
                 self.wait(&mut events, if has_work { Duration::ZERO } else { CHECK_WORK_EVERY })?;

@@ -183,8 +183,12 @@ pub fn ask_all(
             .map(|answer| answer.order)
             .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
     };
+    if let [master] = masters {
+        return vec![ask(master)];
+    }
     thread::scope(|scope| {
-        let askers: Vec<_> = masters.iter().map(|master| scope.spawn(move || ask(master))).collect();
+        let askers: Vec<_> =
+            masters.iter().map(|master| reshuffle_threads::spawn_in(scope, move || ask(master))).collect();
         askers
             .into_iter()
             .map(|asker| asker.join().unwrap_or_else(|_| Err(ErrorKind::Other.into())))
@@ -229,4 +233,32 @@ fn connect(master: &str, security: &Security, timeout: Duration) -> io::Result<(
     socket.set_read_timeout(Some(timeout))?;
     socket.set_nodelay(true)?;
     Ok((security.dialled_blocking(socket.try_clone()?, master, Role::Master)?, socket))
+}
+
+#[test]
+fn masters_are_asked_in_a_shortage_of_threads() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    const IS_COPY: &str = "RESHUFFLE_TEST_IS_A_COPY";
+    if std::env::var_os(IS_COPY).is_none() {
+        let mut copy = std::process::Command::new(std::env::current_exe().unwrap());
+        copy.args(["--exact", thread::current().name().unwrap()]).env(IS_COPY, "1");
+        let output = copy.env("RUST_MIN_STACK", (512 << 20).to_string()).output().unwrap();
+        return assert!(output.status.success(), "{output:?}");
+    }
+    let (usual, (begin, shortage)) = (getrlimit(Resource::As), std::sync::mpsc::channel());
+    thread::spawn(move || {
+        shortage.recv().map(|()| thread::sleep(Duration::from_millis(200))).unwrap();
+        setrlimit(Resource::As, usual).unwrap();
+    });
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let mapped_kb = status.split_whitespace().skip_while(|it| *it != "VmSize:").nth(1).unwrap();
+    // That leaves room for all but a stack.
+    let limit = (mapped_kb.parse::<u64>().unwrap() << 10) + (200 << 20);
+    setrlimit(Resource::As, Rlimit { current: Some(limit), ..usual }).unwrap();
+    assert!(thread::Builder::new().spawn(|| ()).is_err());
+    begin.send(()).unwrap();
+    let masters = ["127.0.0.1:0".to_owned(), "127.0.0.1:0".to_owned()];
+    let answers = ask_all(&masters, &ToMaster::AskStatus, &Security::Loopback, Duration::from_secs(1));
+    assert!(answers.len() == 2 && answers.iter().all(Result::is_err));
 }

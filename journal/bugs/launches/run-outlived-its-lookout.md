@@ -15,6 +15,5 @@ A panic hook for the whole process would have needed no change to the callers. B
 Before the fix the sender's next `thread::spawn` had ended it, by luck, and a new one went on. Staging now ends the process itself if the pool is lost.
 
 Scoped threads and rayon's did not wait at first, so a shortage while `run` indexed ended that launch. Now `run` starts rayon's pool through `reshuffle_threads` before it reads the corpus, and indexing goes on with fewer scoped threads, or waits for one (`a_shortage_of_threads_costs_only_time`).
-The threads of the object stores' client still do not wait. They start at the first request.
 
 **Checked** by the crate's two tests, and with `run` in a cgroup whose `pids.max` was 1 for five seconds: two of its threads panicked before, and none now.

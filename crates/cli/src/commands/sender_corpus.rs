@@ -141,7 +141,7 @@ impl ManifestSearch {
         let activity = &Activity::default();
         thread::scope(|scope| {
             let (_under_way, ended) = mpsc::channel::<()>();
-            scope.spawn(move || {
+            reshuffle_threads::spawn_in(scope, move || {
                 while ended.recv_timeout(TELL_OF_STAGING_EVERY) == Err(RecvTimeoutError::Timeout) {
                     if activity.is_getting_on() {
                         self.ask_the_masters(indexing::STILL_STAGING);

@@ -26,6 +26,7 @@ use crate::{
     mixture::staging_of,
     progress::ProgressMeter,
     source::{self, Patience, Storage},
+    staging::needed_work,
 };
 
 /// Returns the manifest of `location`, making it at `manifest_path` if there is none.
@@ -282,7 +283,7 @@ pub(super) fn mix(
     };
     let parts = sources.iter().enumerate().map(part).collect::<Result<Vec<_>, CorpusError>>()?;
     options.raise(between_sources::find(sources, &parts)?.as_ref())?;
-    write_mixture(&parts, &options.selection, path)
+    needed_work(|| write_mixture(&parts, &options.selection, path))
 }
 
 pub(super) fn path_of_part(mixture: &Path, source: &NamedSource, selection: &Selection) -> PathBuf {

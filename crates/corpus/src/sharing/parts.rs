@@ -409,11 +409,8 @@ impl Mirroring<'_> {
         let lock = || bench.staging.lock_shared(corpus).ok();
         if is_wanted && !task.stripes.is_empty() {
             let folder = lock();
-            return Spreading { method, indexed, folder: folder.as_ref(), guard }.while_reading(
-                &task.stripes,
-                input,
-                read,
-            );
+            let spreading = Spreading { method, indexed, folder: folder.as_ref(), guard };
+            return spreading.while_reading(&task.stripes, input, read, is_the_same);
         }
         let is_missing = !bench.staging.mirror_of(indexed).exists();
         match (is_wanted && is_missing).then(lock).flatten() {

@@ -6,6 +6,7 @@ use std::{
     mem,
     ops::Range,
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use super::{
@@ -22,6 +23,8 @@ use crate::{
 };
 
 const PIECE_BYTES: usize = 1 << 20;
+/// An empty frame keeps the link of a stripe open while that waits for the end of its file.
+const NUDGE_EVERY: Duration = Duration::from_secs(1);
 
 /// A stripe's bytes, and its holder's address unless that is the sender which reads the file.
 pub type Destination = (Range<u64>, Option<String>);
@@ -46,19 +49,31 @@ enum Keeper<'a> {
 }
 
 impl<'a> Spreading<'a> {
-    /// Nothing depends on a mirror, so a stripe whose holder fails or has no room is left out.
+    /// Nothing depends on a mirror, so a stripe whose holder fails or has no room is left out. The stripes of
+    /// another version of the file stay drafts until that has proved to be `the_same`.
     pub fn while_reading<T>(
         &self,
         stripes: &[Destination],
         input: Input,
         read: impl FnOnce(Input) -> Result<T, CorpusError>,
+        is_the_same: impl FnOnce(&T) -> bool,
     ) -> Result<T, CorpusError> {
+        let (is_in_doubt, nudged_at) = (input.file != self.indexed, Mutex::new(Instant::now()));
         // With each comes the end of what it has got without a gap.
         let keepers = Mutex::new(Vec::from_iter(stripes.iter().map(|it| (Keeper::Unopened, it.0.start))));
         let silent = Mutex::new(BTreeSet::new());
         let pass_on = |offset: u64, bytes: &[u8]| {
             let silent = &mut *silent.lock().unwrap();
+            let nudged_at = &mut *nudged_at.lock().unwrap();
+            let is_nudge_due = is_in_doubt && nudged_at.elapsed() >= NUDGE_EVERY;
+            *nudged_at = if is_nudge_due { Instant::now() } else { *nudged_at };
             for (stripe, (keeper, whole_to)) in stripes.iter().zip(keepers.lock().unwrap().iter_mut()) {
+                if is_nudge_due
+                    && let Keeper::There(link) = keeper
+                    && link.send::<Frame>(&Some((stripe.0.start, 0))).is_err()
+                {
+                    *keeper = Keeper::Ended;
+                }
                 let (start, end) =
                     (offset.max(stripe.0.start), stripe.0.end.min(offset + bytes.len() as u64));
                 if start >= end {
@@ -72,7 +87,7 @@ impl<'a> Spreading<'a> {
                     }
                     keeper.write(start, &bytes[(start - offset) as usize..(end - offset) as usize])?;
                     // A large file may take longer than a link stays open.
-                    if *whole_to == stripe.0.end { keeper.finish() } else { Ok(()) }
+                    if *whole_to == stripe.0.end && !is_in_doubt { keeper.finish() } else { Ok(()) }
                 };
                 if let Err(error) = give() {
                     *keeper = Keeper::Ended;
@@ -84,7 +99,9 @@ impl<'a> Spreading<'a> {
             }
         };
         let outcome = read(Input { on_read: Some(&pass_on), is_passed_on: true, ..input })?;
-        keepers.into_inner().unwrap().iter_mut().for_each(|(keeper, _)| _ = keeper.finish());
+        if !is_in_doubt || is_the_same(&outcome) {
+            keepers.into_inner().unwrap().iter_mut().for_each(|(keeper, _)| _ = keeper.finish());
+        }
         Ok(outcome)
     }
 

@@ -109,7 +109,7 @@ fn copies_in(folder: &Path) -> Vec<PathBuf> {
 fn assert_all_is_read_from_copies(senders: &[Sender], corpus: &Fixture, manifest: &Manifest) {
     let requests = store_requests();
     let open = |it: &Sender| {
-        take_up_share(&it.sharing, &corpus.location, manifest, &it.staging, &|_| ()).unwrap();
+        take_up_share(&it.sharing, false, &corpus.location, manifest, &it.staging, &|_| ()).unwrap();
         open_among(Some(&it.sharing), &corpus.location, manifest.clone(), &it.staging).unwrap()
     };
     let opened = Vec::from_iter(senders.iter().map(open));
@@ -238,8 +238,9 @@ fn a_holder_that_could_not_keep_its_share_does_not_take_it_up() {
         fs::write(corpus.scratch.join(".disk1"), "is no folder").unwrap();
         let senders = senders(&corpus, 2);
         let manifest = index_by(&senders[0], &corpus).unwrap();
-        let take_up =
-            |it: &Sender| take_up_share(&it.sharing, &corpus.location, &manifest, &it.staging, &|_| ());
+        let take_up = |it: &Sender| {
+            take_up_share(&it.sharing, false, &corpus.location, &manifest, &it.staging, &|_| ())
+        };
         take_up(&senders[0]).unwrap();
         assert_refused(take_up(&senders[1]), &["has failed at a file that another could index"]);
     });

@@ -33,7 +33,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::Manifest;
+use reshuffle_corpus::{Manifest, needed_write};
 use reshuffle_folder::{Folder, copy, create_folder, have_the_same_bytes, overwrite};
 use reshuffle_plan::{Epoch, JobSpec};
 use reshuffle_program::{host, job_corpus::JobManifests, logging};
@@ -291,7 +291,7 @@ impl MachineFolder {
     /// Keeps a manifest for the nodes, which a later `reshuffle index` cannot change under them.
     pub fn keep_manifest(&self, from: &Path) -> Result<()> {
         let own = self.manifest();
-        link_or_copy(from, &own)
+        needed_write(&own, || link_or_copy(from, &own))
             .or_else(|error| if have_the_same_bytes(from, &own) { Ok(()) } else { Err(error) })
             .with_context(|| format!("cannot copy the manifest to {}", own.display()))
     }

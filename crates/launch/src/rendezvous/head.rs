@@ -297,6 +297,8 @@ impl Head {
             }
         };
         let edition = roles.iter().position(Roles::has_first_sender).and_then(|at| callers[at].edition);
+        let mut digests = arrivals.iter().filter_map(|it| it.last.as_ref()?.recipe.as_ref()?.digest);
+        let is_edition_new = edition.is_some_and(|edition| digests.all(|it| it != edition.digest));
         let manifest_keepers = assignment::manifest_keepers(&arrivals);
         // The store's treatment of an automatic sender is no reason to end the launch.
         let judges = |roles: &Roles| self.settings.judges(roles);
@@ -345,6 +347,7 @@ impl Head {
                     probes,
                     is_dealt,
                     edition: edition.filter(|_| roles.reads_the_corpus() && !is_a_judge),
+                    is_edition_new: is_edition_new && roles.reads_the_corpus() && !is_a_judge,
                     is_dismissed: automatic.is_dismissed(&caller.arrival),
                     lacks_room: lack_room.contains(&at),
                     senders: if roles.reads_the_corpus() { shares.addresses.clone() } else { Vec::new() },

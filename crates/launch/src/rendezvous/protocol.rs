@@ -175,6 +175,8 @@ pub struct Preparation {
     pub is_dealt: bool,
     /// For an automatic sender: the first sender's manifest, once that has settled on one.
     pub edition: Option<Edition>,
+    /// No machine's last launch had that manifest.
+    pub is_edition_new: bool,
     /// The machine has lost its automatic sender for this launch, and is to delete its copies. Nothing else says so.
     pub is_dismissed: bool,
     /// The machine gets no automatic sender for want of room.

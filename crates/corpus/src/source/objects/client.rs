@@ -42,8 +42,15 @@ pub const RETRIES_WITHIN: Duration = Duration::from_secs(60);
 /// Keeps connections moving between calls. Started on first use, so jobs on local files pay nothing.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let runtime =
-        Builder::new_multi_thread().worker_threads(threads).thread_name("objects").enable_all().build();
+    let build =
+        || Builder::new_multi_thread().worker_threads(threads).thread_name("objects").enable_all().build();
+    // Tokio panics if it gets no thread. Ours waits out a shortage, or ends the process.
+    let runtime = loop {
+        _ = reshuffle_threads::spawn(|| ()).join();
+        if let Ok(runtime) = std::panic::catch_unwind(build) {
+            break runtime;
+        }
+    };
     runtime.expect("cannot start threads for the object store")
 });
 
