@@ -3,6 +3,8 @@
 import re
 from pathlib import Path
 
+import pytest
+
 import folder_bucket
 import rendezvous
 from pages import ROOT, code_blocks, paste
@@ -60,7 +62,9 @@ def test_the_image_job_resumes_on_fewer_machines_that_are_all_new(tmp_path):
     assert step >= 30
 
 
+@pytest.mark.slow
 def test_the_image_job_goes_on_without_a_lost_machine(tmp_path):
+    """Torchrun's own timers are left as the guide has them, so a busy machine may start with two ranks."""
     steps, ranks = zip(*train_images(tmp_path, loses_a_machine=True), strict=True)
     assert ranks == (3, 2, 2)
     assert 0 == steps[0] < steps[1] <= steps[2]

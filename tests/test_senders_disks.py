@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from cluster import PATIENCE_S, output_of, wait_until
+from cluster import PATIENCE_S, RigError, output_of, wait_until
 from counted_bucket import SHARD_OF, random_rows
 from faults.device import mounted
 from launches import finish, train
@@ -161,9 +161,9 @@ def test_sources_of_one_file_each_are_divided_among_the_senders(rows, senders):
 def test_one_compressed_shard_that_only_all_disks_together_can_hold_is_read_once(stored):
     stored.use_shards("jsonl.zst", [64])
     stored.launch("--senders", 4, *RELAY)
-    with bug_shows():
+    with bug_shows(RigError, saying="staged copies take"):
         stored.train(0, 1)
-        stored.assert_read_once()
+    stored.assert_read_once()
 
 
 @pytest.mark.slow

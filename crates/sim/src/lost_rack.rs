@@ -113,10 +113,10 @@ impl Rack {
         Ok(world.next_period()?.lasts)
     }
 
-    /// The rack runs on, and only the first worker is cut off from it. Returns how long it is until the next epoch.
+    /// No machine falls silent, but the first worker reaches none outside the rack. Returns how long it is until the next epoch.
     pub fn wait_behind_a_cut(self) -> Result<Duration, String> {
         let mut world = self.job(FOR_GOOD, PeerSettings::default())?;
-        for owner in (0..self.workers).filter(|&it| self.has(it, self.workers)) {
+        for owner in (1..self.workers).filter(|&it| !self.has(it, self.workers)) {
             world.network.wall_off(Host::Worker(0), Host::Worker(owner), world.now + FOR_GOOD);
         }
         Ok(world.next_period()?.lasts)

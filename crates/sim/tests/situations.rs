@@ -87,9 +87,11 @@ fn workers_that_restart_ahead_of_a_release_keep_what_the_next_stream_has_brought
 #[test]
 #[ignore = "a known issue"]
 fn a_new_master_has_nothing_sent_again_that_waits_for_a_slow_worker() {
-    let upsets = |has_a_new_master| Upsets { has_a_straggler: true, has_a_new_master, ..Upsets::default() };
-    let [calm, restarted] = [false, true].map(|it| bytes_around_a_run_on(upsets(it)).unwrap());
-    assert!(restarted <= calm + calm / 10, "{restarted} bytes with a new master, and {calm} without");
+    let bytes = |has_a_straggler, has_a_new_master| {
+        bytes_around_a_run_on(Upsets { has_a_straggler, has_a_new_master, ..Upsets::default() }).unwrap()
+    };
+    let (apart, both) = (bytes(true, false).max(bytes(false, true)), bytes(true, true));
+    assert!(both <= apart + apart / 20, "{both} bytes with both upsets, and {apart} with one");
 }
 
 #[test]
