@@ -22,6 +22,7 @@ fn a_master_that_has_lost_its_lead_is_blocked_only_until_it_hears_from_the_leade
 
     job.route(&[0], Some(0));
     assert!(job.run_until(700, |job| !job.advice(0).is_empty()));
+    assert!(job.advice(0).contains("superseded"), "{}", job.advice(0));
 }
 
 #[test]
