@@ -77,8 +77,12 @@ fn a_worker_that_is_ahead_is_not_ready_for_a_new_master_on_old_hashes() {
 #[test]
 fn workers_that_restart_ahead_of_a_release_keep_what_the_next_stream_has_brought() {
     for has_an_old_drop in [false, true] {
-        let upsets =
-            |has_restarts| Upsets { has_a_straggler: true, has_restarts, has_an_old_drop, ..Upsets::default() };
+        let upsets = |has_restarts| Upsets {
+            has_a_straggler: true,
+            has_restarts,
+            has_an_old_drop,
+            ..Upsets::default()
+        };
         let [calm, restarted] = [false, true].map(|it| bytes_around_a_run_on(upsets(it)).unwrap());
         assert!(restarted <= calm + calm / 10, "{restarted} bytes with the restarts, and {calm} without");
     }

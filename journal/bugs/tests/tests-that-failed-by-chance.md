@@ -41,6 +41,6 @@ We guessed wrong twice, for want of the master's log. The first guess was that t
 | the commit after 30 s, or a late request | 15, with waits of up to 50 s |
 | the worker was killed before it had saved the commit, or its lease | 6 |
 
-The test now fills the disk again after each epoch, so a block that comes free late serves only one of three.
+The test now fills the disk again after each epoch, so a block that comes free late serves only one of three. Since the cause is unknown, it is also marked `+chance`: a pass no longer fails the suite, and so a fix would not be noticed by this test.
 
 **`test_samples_that_fill_holes_do_not_wait_for_their_round`** failed once with about 50 workers, when its set-up too was many times slower than usual. It counts pauses of over 1.4 s, so slow syncs may have been enough. In 56 other runs no pause was as long.
