@@ -376,6 +376,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Masters on slow disks were never elected](masters/slow-masters-were-never-elected.md)
 - [A restarted worker was evicted too soon](masters/evicted-too-soon.md)
 - [A launch was repeated without one ledger's promise](masters/a-launch-was-repeated-without-a-ledger.md)
+- [A seventeenth master's ledger was never asked](masters/a-seventeenth-ledger-was-never-asked.md)
 - [The second restore of one backup of `up` lost a drop](masters/a-backup-restored-twice.md)
 - [A bad sector kept a master down](masters/a-bad-sector-kept-a-master-down.md)
 - [A copy of `up`'s folder was known only by its name in etcd](masters/a-copy-was-known-by-its-name-in-etcd.md)

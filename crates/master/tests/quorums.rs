@@ -221,3 +221,24 @@ fn a_pause_of_the_master_lets_no_late_quorum_pass_without_a_worker_that_is_not_o
     job.workers[3].is_paused = false;
     assert!(job.leads(0));
 }
+
+#[test]
+fn the_ledger_of_the_last_of_many_masters_counts_too() {
+    let mut job = Job::running(3, 18);
+    let workers = job.workers.clone();
+    let ledgers = Vec::from_iter(job.ledgers[..17].iter().map(|it| it.0.borrow().saved.clone()));
+    (0..17).for_each(|master| job.stop_master(master));
+    job.route(&[0, 1, 2], Some(17));
+    assert!(job.leads(17) && job.releases(1));
+    job.restart(&[0, 1, 2]);
+    for (worker, old) in job.workers.iter_mut().zip(workers) {
+        (worker.holder, worker.asking) = (old.holder, None);
+    }
+    job.route(&[0, 1, 2], Some(0));
+    for (master, ledger) in ledgers.into_iter().enumerate() {
+        job.ledgers[master].0.borrow_mut().saved = ledger;
+        job.restart_master(master);
+    }
+    assert!(!job.run_until(5, |job| job.workers.iter().any(|worker| worker.epoch() == Some(0))));
+    assert_eq!((job.status(0).leads, job.workers[0].epoch()), (true, Some(1)));
+}

@@ -12,8 +12,8 @@ use reshuffle_wire::{
 
 /// A holder that has been silent for this long ends a ballot that needs it.
 pub const GONE_AFTER: Duration = ms(10_000);
-/// Bounds the links that a worker can make a master open.
-pub const MOST_MASTERS: usize = 16;
+/// Bounds the links that a worker can make a master open. A ledger beyond it is never asked, so it is the most that `run` starts.
+pub const MOST_MASTERS: usize = 255;
 
 #[derive(Default)]
 pub struct Remote {
