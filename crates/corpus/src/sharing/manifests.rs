@@ -168,7 +168,7 @@ impl Sharing {
     }
 
     fn dial(&self, sender: usize) -> io::Result<Link> {
-        Link::dial(&self.senders[sender], &*self.guard, &Hello::new(None))
+        Link::dial(&self.senders[sender], &self.guard, &Hello::new(None))
     }
 
     /// Fails only over this machine's disk. `None` if the other machine breaks off, or its copy is damaged.

@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `view`, `deal` | who the senders are, and which sender holds which file |
 //! | `link`, `peers` | the messages, and calling the other senders until they count as lost |
+//! | `black_holes` | the size of packets on a link |
 //! | `server`, `activity` | answering them, unless this sender's own work is stuck |
 //! | `task`, `parts`, `checksums`, `gathering` | indexing and checking: asking for a file's part, making it, and gathering all |
 //! | `stripes` | passing the parts of a large file to their holders as it is read |
@@ -16,6 +17,7 @@
 //! | `shelf`, `single_reads`, `reader` | samples: the copies that this sender holds, and reading from all |
 
 mod activity;
+mod black_holes;
 mod checksums;
 mod deal;
 mod gathering;

@@ -16,6 +16,7 @@ use std::{
 
 use super::{
     Guard, Sharing,
+    black_holes::{Packets, is_silence},
     link::{Hello, LOOK_EVERY, Link, SILENT_AFTER, Watcher},
 };
 
@@ -124,7 +125,9 @@ impl Peer {
 
     /// A link on which nothing is under way, if one is open.
     pub fn take_idle(&self) -> Option<Link> {
-        self.idle.lock().unwrap().pop()
+        let (packets, mut idle) = (self.packets(), self.idle.lock().unwrap());
+        idle.retain(|link| link.packets == packets);
+        idle.pop()
     }
 
     /// Keeps the link for the next exchange, unless this one fails. Silence has lasted long enough for a loss.
@@ -136,9 +139,7 @@ impl Peer {
         let outcome = exchange(&mut link);
         match &outcome {
             Ok(_) => self.idle.lock().unwrap().push(link),
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) => {
-                self.give_up(error)
-            }
+            Err(error) if is_silence(error) => self.give_up(error),
             Err(_) => self.idle.lock().unwrap().clear(),
         }
         outcome
@@ -166,7 +167,13 @@ impl Peer {
     }
 
     fn dial(self: &Arc<Self>, patience: Duration) -> io::Result<Link> {
-        Link::dial_watched(&self.address, &*self.guard, &self.hello, patience, Arc::<Self>::downgrade(self))
+        let (expected, watcher) = (self.packets(), Arc::<Self>::downgrade(self));
+        let link = Link::dial_watched(&self.address, &self.guard, &self.hello, patience, watcher)?;
+        // A black hole may be at this machine's own port, and so on the way to all.
+        if link.packets != expected {
+            self.roll.call_if_due(CALL_THE_ROLL_AFTER);
+        }
+        Ok(link)
     }
 
     /// A dial cannot be broken off, so it gets a thread of its own.
@@ -242,6 +249,10 @@ impl Watcher for Peer {
         self.signs.fetch_add(1, Relaxed);
     }
 
+    fn packets(&self) -> Packets {
+        Packets::for_sender(&self.address)
+    }
+
     fn is_worth_waiting_for(&self, silent_for: Duration) -> bool {
         self.roll.call_if_due(silent_for);
         silent_for < SILENT_AFTER && !self.is_lost.load(Relaxed)
@@ -250,7 +261,12 @@ impl Watcher for Peer {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{SocketAddr, TcpListener, TcpStream};
+    use std::{
+        io::{Read, Write},
+        net::{SocketAddr, TcpListener, TcpStream},
+    };
+
+    use socket2::SockRef;
 
     use super::*;
     use crate::sharing::Duplex;
@@ -271,6 +287,96 @@ mod tests {
         }
 
         fn make_room(&self) {}
+    }
+
+    /// While the flag is set, a write that makes a packet of over 1500 bytes is lost, and so is all that follows it.
+    struct BlackHole(Arc<AtomicBool>);
+
+    struct Holed {
+        socket: TcpStream,
+        drops: Arc<AtomicBool>,
+        is_stuck: bool,
+    }
+
+    fn has_large_packets(socket: &TcpStream) -> bool {
+        SockRef::from(socket).tcp_mss().unwrap() > 1460
+    }
+
+    impl Read for Holed {
+        fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+            self.socket.read(into)
+        }
+    }
+
+    impl Write for Holed {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.is_stuck |=
+                self.drops.load(Relaxed) && bytes.len() > 1460 && has_large_packets(&self.socket);
+            if self.is_stuck { Ok(bytes.len()) } else { self.socket.write(bytes) }
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    impl Guard for BlackHole {
+        fn permit(&self, _: SocketAddr) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn dialled(&self, socket: TcpStream, _: &str) -> io::Result<Box<dyn Duplex>> {
+            Ok(Box::new(Holed { socket, drops: self.0.clone(), is_stuck: false }))
+        }
+
+        fn accepted(&self, socket: Arc<TcpStream>) -> io::Result<Box<dyn Duplex>> {
+            self.dialled(socket.try_clone()?, "")
+        }
+
+        fn make_room(&self) {}
+    }
+
+    /// It answers each request with whether the link has large packets, and with many bytes.
+    fn sender_behind(guard: Arc<dyn Guard>) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let serve = move |socket: TcpStream| -> io::Result<()> {
+            let is_large = has_large_packets(&socket);
+            let (mut link, _) = Link::accept(socket, &*guard)?;
+            link.answer_hello(true)?;
+            loop {
+                link.receive::<()>()?;
+                link.send_with(&is_large, &[0; 20_000])?;
+            }
+        };
+        reshuffle_threads::spawn(move || {
+            for (socket, serve) in listener.incoming().flatten().zip(std::iter::repeat(serve)) {
+                reshuffle_threads::spawn(move || _ = serve(socket));
+            }
+        });
+        address
+    }
+
+    #[test]
+    fn a_holder_is_read_in_small_packets_for_as_long_as_its_port_drops_large_ones() {
+        let drops = Arc::<AtomicBool>::default();
+        let address = sender_behind(Arc::new(BlackHole(drops.clone())));
+        let peers = Sharing::new(&[address], None, Arc::new(Unguarded)).peers(&Hello::new(None));
+        let read = |link: &mut Link| {
+            link.send(&())?;
+            link.receive().and_then(|is_large: bool| link.receive_bytes(20_000).map(|_| is_large))
+        };
+        for has_a_hole in [false, true, false] {
+            drops.store(has_a_hole, Relaxed);
+            let began = Instant::now();
+            while peers[0].call(read) != Some(!has_a_hole) {
+                assert!(
+                    began.elapsed() < 30 * LOST_AFTER,
+                    "no read in the right packets; a hole: {has_a_hole}"
+                );
+                thread::sleep(CALL_AGAIN_AFTER);
+            }
+        }
     }
 
     /// They take calls and say nothing, as paused processes do.

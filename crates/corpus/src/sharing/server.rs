@@ -135,7 +135,7 @@ impl Holder {
         let is_stuck = shelf.as_ref().map_or_else(|| self.parts.activity.is_stuck(), |shelf| shelf.hangs());
         let is_taken =
             hello == Hello::new(hello.digest) && shelf.is_some() == hello.digest.is_some() && !is_stuck;
-        link.send(&is_taken)?;
+        link.answer_hello(is_taken)?;
         loop {
             match (link.receive()?, &shelf) {
                 (Request::Index { method, room_for_mirrors, tasks }, None) if is_taken => {

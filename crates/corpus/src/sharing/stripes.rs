@@ -2,14 +2,14 @@
 
 use std::{
     collections::BTreeSet,
-    io::{self, ErrorKind},
-    mem,
+    io, mem,
     ops::Range,
     sync::{Arc, Mutex},
 };
 
 use super::{
     Guard,
+    black_holes::{Packets, is_silence},
     link::{Hello, Link, Request},
     task::Method,
 };
@@ -68,7 +68,13 @@ impl<'a> Spreading<'a> {
                 let mut give = || {
                     if let Keeper::Unopened = keeper {
                         let is_silent = stripe.1.as_ref().is_some_and(|it| silent.contains(it));
+                        let packets = || stripe.1.as_deref().map(Packets::for_sender);
+                        let expected = packets();
                         *keeper = if is_silent { Keeper::Ended } else { self.open(stripe)? };
+                        // A black hole may be at this machine's own port, and so on the way to all.
+                        if packets() != expected {
+                            silent.extend(self.silent_among(stripes, silent));
+                        }
                     }
                     keeper.write(start, &bytes[(start - offset) as usize..(end - offset) as usize])?;
                     // A large file may take longer than a link stays open.
@@ -76,7 +82,7 @@ impl<'a> Spreading<'a> {
                 };
                 if let Err(error) = give() {
                     *keeper = Keeper::Ended;
-                    if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut) {
+                    if is_silence(&error) {
                         silent.extend(stripe.1.as_ref());
                         silent.extend(self.silent_among(stripes, silent));
                     }
@@ -102,7 +108,7 @@ impl<'a> Spreading<'a> {
     }
 
     fn dial(&self, address: &str) -> io::Result<Link> {
-        Link::dial(address, &**self.guard, &Hello::new(None))
+        Link::dial(address, self.guard, &Hello::new(None))
     }
 
     /// Calls all other holders at once, so that the waits for a lost rack do not add up.
