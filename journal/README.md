@@ -68,6 +68,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Fetches by backlog](fetches-by-backlog.md)
 - [Waits that run side by side](waits-that-run-side-by-side.md)
 - [Verdicts on senders, relays and masters](verdicts-on-senders-relays-and-masters.md)
+- [Black holes between senders](black-holes-between-senders.md): long greetings, in the largest packets that pass
 - [Refill from peers](refill-from-peers.md)
 - [Churn on a coded link](churn-on-a-coded-link.md)
 - [What a sample id means](what-an-id-means.md): links and disks that outlive a job or one of its additions

@@ -19,6 +19,7 @@
 | relay | a sender is silent, or sits on a credit | it dials again; after 0.5 s |
 | | it is slow itself, by the master's word | with the next word, or with the master |
 | sender | a holder is lost | once it answers a call, made every second, or the master hears it again |
+| | [links to another sender need small packets](black-holes-between-senders.md) | at the first probe that does not bear it out, made every 20 s |
 | | a holder was lost three times while indexing | with that indexing |
 | | a holder has no loose objects; a mirror failed or had no room | after 5 s; after 60 s |
 | | its own reads fail, or a sample has changed | with the next read that succeeds, which it tries every second |

@@ -559,6 +559,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A stream was repeated for spare copies](transports/a-stream-repeated-for-spare-copies.md)
 - [A port that drops large packets stopped the job](transports/a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
 - [One pause left a job on small packets for good](transports/small-packets-for-good.md)
+- [A port that drops large packets stalled a job with automatic senders](transports/a-black-hole-stalled-automatic-senders.md)
 - [An owner's time was granted in advance](transports/an-owners-time-was-granted-in-advance.md): a low `--peer-rate`, and a paused owner of long samples
 - [Silent owners were found one after the other](transports/silent-owners-one-after-the-other.md): a lost rack
 - [An exchange that trickled never counted as stalled](transports/an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk

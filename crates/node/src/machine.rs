@@ -105,7 +105,7 @@ pub enum Action {
     Exit(Exit),
     /// The master on this link has welcomed the node. By default, workers are reached the way that it is.
     Follow(LinkId),
-    /// Links to a live peer keep stalling. Unless the master's did too, those that are opened from now on keep to
+    /// Links to a live peer keep stalling. Unless the master's did too, those to senders and relays are closed, and new ones keep to
     /// packets that any Ethernet carries, both ways, for as long as large ones do not get through to that peer and back.
     TrySmallPackets(Suspect),
     /// Likewise, but only for links that are dialled to that peer.

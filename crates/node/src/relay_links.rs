@@ -33,6 +33,8 @@ const OVERHEAR_FOR: Duration = ms(10_000);
 /// A relay that is given up twice within this time, and is still listed, is neither dead nor paused. It may be
 /// that a switch drops large packets and tells nobody.
 const STALLS_AGAIN_WITHIN: Duration = ms(30_000);
+/// So many stalls in a row say the same, whichever relays they were with. A node with many turns to another after each.
+const STALLS_IN_A_ROW: u32 = 3;
 /// Far longer than the master takes to leave a dead relay off its list.
 const OUT_OF_REACH_AFTER: Duration = ms(20_000);
 const MAX_RELAYS: usize = 256;
@@ -49,6 +51,27 @@ pub struct RelayLinks<S> {
     is_in_a_hurry: bool,
     /// The one that all links were greeted with.
     numbering: Numbering,
+    stalls: StallsInARow,
+}
+
+/// Counts the stalls of links that still answered after the one before. Relays that are lost together make one.
+#[derive(Default)]
+struct StallsInARow {
+    count: u32,
+    last_at: Time,
+}
+
+impl StallsInARow {
+    /// Returns whether this stall makes enough of them.
+    fn add(&mut self, now: Time, phase: Phase) -> bool {
+        if !matches!(phase, Phase::Pinged { at } if at >= self.last_at) {
+            return false;
+        }
+        self.count = if now < self.last_at + STALLS_AGAIN_WITHIN { self.count + 1 } else { 1 };
+        self.last_at = now;
+        self.count %= STALLS_IN_A_ROW;
+        self.count == 0
+    }
 }
 
 struct Relay<S> {
@@ -112,8 +135,9 @@ impl<S> Relay<S> {
         self.link().is_some_and(RelayLink::is_confirmed)
     }
 
-    fn note_stall(&mut self, now: Time) {
-        self.keeps_stalling = self.stalled_at.replace(now).is_some_and(|at| now < at + STALLS_AGAIN_WITHIN);
+    fn note_stall(&mut self, now: Time, ends_a_row: bool) {
+        let is_again = self.stalled_at.replace(now).is_some_and(|at| now < at + STALLS_AGAIN_WITHIN);
+        self.keeps_stalling = is_again || ends_a_row;
     }
 
     /// Marks the relay as down, and returns the link that it had.
@@ -141,6 +165,7 @@ impl<S> Default for RelayLinks<S> {
             peer: Role::Relay,
             is_in_a_hurry: false,
             numbering: Numbering::default(),
+            stalls: StallsInARow::default(),
         }
     }
 }
@@ -247,7 +272,8 @@ impl<S: Default> RelayLinks<S> {
                         if now >= at + link.patience =>
                     {
                         tracing::warn!(address = relay.listed.address, "no answer from a {}", self.peer);
-                        relay.note_stall(now);
+                        let ends_a_row = self.stalls.add(now, link.phase);
+                        relay.note_stall(now, ends_a_row);
                         self.lost.extend(relay.hang_up(out));
                     }
                     Phase::Heard { at }
@@ -304,10 +330,13 @@ impl<S: Default> RelayLinks<S> {
 
     /// Records that a link has broken, and returns whether it was one of ours.
     pub fn closed(&mut self, now: Time, id: LinkId) -> bool {
-        let Some(relay) = self.relay_on(id) else { return false };
+        let Some(phase) = self.relay_on(id).and_then(|it| it.link()).map(|it| it.phase) else { return false };
+        let has_stalled = matches!(phase, Phase::Pinged { at } if now >= at + PING_IS_STUCK_AFTER);
+        let ends_a_row = has_stalled && self.stalls.add(now, phase);
+        let relay = self.relay_on(id).expect("it was just found");
         let link = relay.take_link(now + REDIAL_AFTER).expect("it was found by its link");
-        if matches!(link.phase, Phase::Pinged { at } if now >= at + PING_IS_STUCK_AFTER) {
-            relay.note_stall(now);
+        if has_stalled {
+            relay.note_stall(now, ends_a_row);
         }
         self.lost.push(link.state);
         true
@@ -423,6 +452,31 @@ mod tests {
             links.poll(ms(100 * tenths), out, |_| ToRelay::Ping, |&is_awaited| is_awaited)
         });
         assert_eq!(links.confirmed().count(), 0);
+    }
+
+    /// If the first three of eight relays each stop answering for good at these times, and are unlisted as they are given up.
+    fn suspects_a_port(silent_from_s: [u64; 3]) -> bool {
+        let (mut links, out) = (RelayLinks::<()>::default(), &mut Outbox::default());
+        let relay =
+            |number| RelayAddress { address: format!("r{number}"), incarnation: Incarnation(number as u32) };
+        let mut listed = Vec::from_iter(1..=8_u64);
+        for now in (0..1500).map(|tenths| ms(100 * tenths)) {
+            links.list(listed.iter().copied().map(relay).collect(), out);
+            links.poll(now, out, |_| ToRelay::Ping, |_| true);
+            let answers = |it: u64| silent_from_s.get(it as usize - 1).is_none_or(|&s| now < ms(1000 * s));
+            (1..=8).filter(|&it| answers(it)).for_each(|it| _ = links.heard(now, LinkId(it)));
+            if listed.iter().any(|&it| !links.has(LinkId(it))) {
+                links.poll(now, out, |_| ToRelay::Ping, |_| true);
+                listed.retain(|&it| links.has(LinkId(it)));
+            }
+        }
+        assert_eq!(listed.len(), 5);
+        out.actions.iter().any(|it| matches!(it, Action::TrySmallPackets(_)))
+    }
+
+    #[test]
+    fn stalls_with_different_relays_add_up_only_if_one_soon_follows_the_other() {
+        assert_eq!([[1, 6, 11], [1, 2, 3], [1, 41, 81]].map(suspects_a_port), [true, false, false]);
     }
 
     #[test]

@@ -89,8 +89,8 @@ pub struct Network {
     /// The link to that master, and when it was welcomed.
     followed: Option<(LinkId, Time)>,
     packet_sizes: PacketSizes,
-    /// The links to relays and senders that have small packets only since all have. Links between workers end by themselves.
-    lasting_small_links: Vec<LinkId>,
+    /// The links to relays and senders, each with whether a suspicion made its packets small. Links between workers end by themselves.
+    lasting_links: Vec<(LinkId, bool)>,
     gathers_messages: bool,
     out: Outbox,
     /// The same moment by the monotonic clock and as Unix time.
@@ -135,7 +135,7 @@ impl Network {
             master_host: None,
             followed: None,
             packet_sizes: PacketSizes::default(),
-            lasting_small_links: Vec::new(),
+            lasting_links: Vec::new(),
             gathers_messages: false,
             out: Outbox::default(),
             started: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
@@ -585,9 +585,18 @@ impl Network {
             tracing::warn!(
                 "links keep stalling; using packets of {CONNECTION_MTU} bytes, in case a switch drops larger"
             );
-            self.keep_callers_to(Some(CONNECTION_MTU));
+            self.resize_packets(true);
         }
         self.packet_sizes.suspect(suspect, true);
+    }
+
+    /// A connection keeps its size of packets, so the machine must dial again those of the other size. Small ones would stay
+    /// for good, and large ones would stall one after the other.
+    fn resize_packets(&mut self, to_small: bool) {
+        self.keep_callers_to(to_small.then_some(CONNECTION_MTU));
+        for (link, _) in self.lasting_links.extract_if(.., |&mut (_, is_small)| is_small != to_small) {
+            self.links.fail(link, io::Error::other("its packets must have another size"));
+        }
     }
 
     fn keep_callers_to(&self, mtu: Option<u16>) {
@@ -608,17 +617,13 @@ impl Network {
         }
     }
 
-    /// A connection keeps its size of packets, so the machine must dial again those that would stay small for good.
     fn end_probe(&mut self, now: Time, link: LinkId, is_borne_out: bool) {
         let were_all_small = self.packet_sizes.are_all_small();
         self.links.close(now, link);
         self.packet_sizes.end_probe(link, is_borne_out);
         if were_all_small && !self.packet_sizes.are_all_small() {
             tracing::info!("using large packets again, since they are not why links stalled");
-            self.keep_callers_to(None);
-            for link in self.lasting_small_links.drain(..) {
-                self.links.fail(link, io::Error::other("its packets need no longer be small"));
-            }
+            self.resize_packets(false);
         }
     }
 
@@ -708,9 +713,9 @@ impl Network {
         let is_always_small = dial.peer == Role::Master || self.multicast.is_some();
         let is_suspect = !is_always_small && self.packet_sizes.are_small_with(&dial.address);
         let is_probe = self.packet_sizes.is_probe(dial.link);
-        if is_suspect && !is_probe && dial.peer != Role::Worker {
-            self.lasting_small_links.retain(|&link| self.links.is_open(link));
-            self.lasting_small_links.push(dial.link);
+        if !is_always_small && !is_probe && dial.peer != Role::Worker {
+            self.lasting_links.retain(|&(link, _)| self.links.is_open(link));
+            self.lasting_links.push((dial.link, is_suspect));
         }
         let mtu = ((is_always_small || is_suspect) && !is_probe).then_some(CONNECTION_MTU);
         let connected = address.and_then(|address| {

@@ -125,3 +125,27 @@ fn once_a_sender_has_answered_a_probe_its_link_and_the_nodes_callers_have_large_
     assert_eq!(*are_small.lock().unwrap(), [true, false]);
     assert!(!is_small(&TcpStream::connect(listens_at.unwrap()).unwrap()));
 }
+
+#[test]
+fn a_node_that_suspects_its_own_port_closes_its_links_with_large_packets_to_all_senders() {
+    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [master, suspect, other] = listeners.each_ref().map(|it| it.local_addr().unwrap().to_string());
+    let (mut link, mut is_closed) = (None, false);
+    run(&mut Network::new(Security::Loopback).unwrap(), |time, closed, out| {
+        let link = *link.get_or_insert_with(|| {
+            let master = out.dial_master(&master);
+            out.actions.push(Action::Follow(master));
+            out.dial(Role::Sender, &other)
+        });
+        is_closed = closed.contains(&link);
+        assert!(!is_closed || time >= MASTER_HAS_HELD);
+        if time >= MASTER_HAS_HELD {
+            out.actions
+                .push(Action::TrySmallPackets(Suspect { address: suspect.clone(), peer: Role::Sender }));
+        }
+        if is_closed || time > PATIENCE {
+            out.fail("done");
+        }
+    });
+    assert!(is_closed);
+}
