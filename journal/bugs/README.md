@@ -229,6 +229,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A row that was down by its bytes returned under other columns](changes/a-row-that-was-down-by-its-bytes-returned.md)
 - [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
 - [Ties of rows to their files bred two bugs, and came too late](changes/ties-to-files-bred-two-bugs.md)
+- [The trail forgot where a link had moved on to](changes/the-trail-forgot-where-a-link-had-moved-on-to.md)
 - [An addition brought a renamed row back](changes/an-addition-brought-a-renamed-row-back.md)
 - [Each reader had its own idea of where a link had led](changes/each-reader-had-its-own-places.md)
 - [Views and added manifests were not found through a link](changes/two-names-were-not-followed-through-links.md)
@@ -376,6 +377,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Masters on slow disks were never elected](masters/slow-masters-were-never-elected.md)
 - [A restarted worker was evicted too soon](masters/evicted-too-soon.md)
 - [A launch was repeated without one ledger's promise](masters/a-launch-was-repeated-without-a-ledger.md)
+- [A seventeenth master's ledger was never asked](masters/a-seventeenth-ledger-was-never-asked.md)
 - [The second restore of one backup of `up` lost a drop](masters/a-backup-restored-twice.md)
 - [A bad sector kept a master down](masters/a-bad-sector-kept-a-master-down.md)
 - [A copy of `up`'s folder was known only by its name in etcd](masters/a-copy-was-known-by-its-name-in-etcd.md)
@@ -422,6 +424,13 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Machines forgot their shares](launches/machines-forgot-their-shares.md)
 - [Every automatic sender listed the corpus](launches/every-sender-listed-the-corpus.md)
 - [A new head or master read the whole store for a manifest that others had](launches/a-manifest-was-made-again.md)
+- [A holder kept the mirror of a rewritten shard](launches/a-holder-kept-a-rewritten-shard.md)
+- [A refused file left stripes under the name of the right one](launches/a-refused-file-left-stripes.md)
+- [A sender that could not see `--manifest` kept taken-down samples](launches/a-sender-could-not-see-the-takedowns.md)
+- [An earlier share of another source took a sender's room](launches/an-earlier-share-of-another-source.md)
+- [A pause during indexing dismissed sound senders](launches/a-pause-dismissed-senders.md)
+- [A shortage that left one thread free aborted `run`](launches/one-free-thread-aborted-run.md)
+- [Mirrors did not give way to a mixture's manifest](launches/mirrors-and-a-mixtures-manifest.md)
 - [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)
