@@ -24,8 +24,10 @@ The longest wait for an epoch, with a quarter of the ports dropping large packet
 | before | over 130 s | over 130 s | |
 | long greetings between senders | 15 s | 44 and 45 s | |
 | a node that suspects its port closes its large links | | 21 s | over 130 s |
-| three stalls in a row with any senders count | | 21 s | 25 s |
+| three stalls in a row with any senders count | 15 s | 21 and 26 s | 25 s |
 | for comparison, `--senders 1` | | 17 s | |
+
+Two frozen senders of 8 and a replaced worker cost 14.5 s, and 14.2 s before.
 
 We guessed that the links between senders were all of it. With long greetings they had recovered within 5 s, and the rest was the workers' links to the senders.
 
