@@ -42,6 +42,7 @@ FIRST_SEEDS = {
     "forks": 13_000_000_000,
     "backups": 14_000_000_000,
     "regroupings": 15_000_000_000,
+    "late newcomers": 15_800_000_000,
     "open evictions": 15_900_000_000,
     "breakdowns": 16_000_000_000,
     "file order": 30_000_000_000,
@@ -345,7 +346,7 @@ BUGS = TAKEDOWN_BUGS | {
         ("master/src/motions.rs", "&& !self.director.all_still_ask()", "&& false"),
     ],
     "count silence while no majority is heard": [
-        (EVICTION, "has_quorum) && has_quorum {", "has_quorum) || true {"),
+        (EVICTION, "has_quorum) && has_quorum && !may_have_lapsed {", "has_quorum) | may_have_lapsed || true {"),
     ],
     "evict a member that is left out though it is heard": [
         (
@@ -638,6 +639,7 @@ ONLY_IN = {
     "a (cold )?ballot|silence|init": "ledgers",
     "ballot": "operators",
     "left out": "regroupings",
+    "before it has started": "late newcomers",
     "a late quorum": "open evictions",
     "broken machine": "breakdowns",
     "a forged": "forgeries",

@@ -23,6 +23,8 @@ const LONG_OUTAGE: Duration = Duration::from_secs(25);
 /// By then a ballot has taken in the workers that have restarted.
 const SETTLES_WITHIN: Duration = Duration::from_secs(3);
 
+const NEWCOMER_STARTS_AFTER: Duration = Duration::from_secs(30);
+
 /// The machines that were last left out.
 #[derive(Default)]
 pub struct Regrouping {
@@ -64,6 +66,17 @@ impl Scenario {
         scenario
     }
 
+    pub fn late_newcomer(random: &mut Random) -> Self {
+        let mut scenario = Self::regroupings(random);
+        let last = scenario.workers.len() - 1;
+        (scenario.members, scenario.newcomer) = (last, Some(last));
+        scenario
+    }
+
+    pub fn lateness_of(&self, host: Host) -> Duration {
+        if self.newcomer.map(Host::Worker) == Some(host) { NEWCOMER_STARTS_AFTER } else { Duration::ZERO }
+    }
+
     pub fn open_evictions(random: &mut Random) -> Self {
         let mut scenario = Self::regroupings(random);
         for fault in scenario.faults.iter_mut().filter(|fault| **fault == Fault::Regroup) {
@@ -80,7 +93,13 @@ impl World {
         let roster = self.launcher.borrow().roster.clone();
         let mut victims = BTreeSet::from([self.random.below(self.folders.len())]);
         victims.extend(self.random.one_in(4).then(|| self.random.below(self.folders.len())));
+        let newcomer = self.scenario.newcomer.filter(|_| self.now < Self::BEGINS_AT + NEWCOMER_STARTS_AFTER);
+        let victims = newcomer.map_or(victims, |it| BTreeSet::from([it]));
         let left_out = Vec::from_iter(victims.iter().map(|&it| Host::Worker(it).to_string()));
+        if newcomer.is_some() && !roster.contains(&left_out[0]) {
+            self.add_members(left_out);
+            return Ok(());
+        }
         let group = Membership::new(roster.names().iter().filter(|name| !left_out.contains(name)));
         let Some(group) = group.ok().filter(|it| *it != roster && self.injection.regrouping.is_none()) else {
             return Ok(());
@@ -105,11 +124,16 @@ impl World {
         }
         mark!("trainers leave out a machine that is well", stays_well && is_unanimous);
         mark!("one machine's trainers still count on a lost one", !stays_well && !is_unanimous && is_long);
+        mark!(
+            "trainers leave out a member that has yet to start",
+            newcomer.is_some() && is_unanimous && is_long
+        );
         self.note(format_args!("the trainers of {named_by:?} go on without {left_out:?} for {lasts:?}"));
 
         let mut launcher = self.launcher.borrow_mut();
         let is_calm = self.scenario.faults.iter().all(|fault| *fault == Fault::Regroup)
             && self.scenario.bad_peer.is_none()
+            && newcomer.is_none()
             && self.now >= self.injection.regrouped_at + SETTLES_WITHIN
             && launcher.release.as_ref().is_some_and(|release| release.members == roster)
             && roster.count() as usize == self.folders.len();
@@ -172,12 +196,16 @@ impl World {
             !(must_be_evicted && still_waits),
             "eviction: all trainers have gone on without {left_out:?}, and the job has not"
         );
+        self.add_members(left_out);
+        Ok(())
+    }
+
+    fn add_members(&mut self, names: Vec<String>) {
         for master in (0..self.scenario.masters).map(Host::Master) {
             self.request(
                 master,
-                ToMaster::ChangeMembers { add: left_out.clone(), remove: Vec::new(), force: false },
+                ToMaster::ChangeMembers { add: names.clone(), remove: Vec::new(), force: false },
             );
         }
-        Ok(())
     }
 }

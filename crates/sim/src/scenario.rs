@@ -67,6 +67,8 @@ pub const FIRST_BACKUP_SEED: u64 = 14_000_000_000;
 
 /// From here on, trainers keep making new process groups without some machines.
 pub const FIRST_REGROUPING_SEED: u64 = 15_000_000_000;
+/// From here on, the first that they leave out is a machine that was added and has yet to start.
+pub const FIRST_NEWCOMER_SEED: u64 = 15_800_000_000;
 /// From here on, the next master finds each such eviction open, and has no warm quorum.
 pub const FIRST_OPEN_EVICTION_SEED: u64 = 15_900_000_000;
 
@@ -121,6 +123,8 @@ pub struct Scenario {
     pub stalling_workers: usize,
     /// Only one fault is injected, in the second epoch or later, so what it takes from the senders can be judged.
     pub has_one_loss: bool,
+    /// This worker is no member at first, and starts late.
+    pub newcomer: Option<usize>,
     pub slow_sender: Option<usize>,
     /// The first so many relays.
     pub slow_relays: usize,
@@ -208,6 +212,7 @@ impl Scenario {
             FIRST_REFILL_SEED.. => return Self::one_loss(random),
             FIRST_BREAKDOWN_SEED.. => return Self::breakdowns(random),
             FIRST_OPEN_EVICTION_SEED.. => return Self::open_evictions(random),
+            FIRST_NEWCOMER_SEED.. => return Self::late_newcomer(random),
             FIRST_REGROUPING_SEED.. => return Self::regroupings(random),
             FIRST_BACKUP_SEED.. => return Self::backups(random),
             FIRST_VARIED_FORK_SEED.. => return Self::varied_forks(random),
@@ -314,6 +319,7 @@ impl Scenario {
             slow_owners: 0,
             stalling_workers: 0,
             has_one_loss: false,
+            newcomer: None,
             slow_sender: None,
             slow_relays: 0,
             has_stragglers: false,

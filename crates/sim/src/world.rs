@@ -109,6 +109,8 @@ impl Process {
 }
 
 impl World {
+    pub const BEGINS_AT: Time = Time::from_secs(1000);
+
     pub fn new(scenario: Scenario, seed: u64, trace: Trace) -> Self {
         let mut random = Random::new(seed, "world");
         let folders: Vec<_> = scenario.workers.iter().map(|_| Folder::default()).collect();
@@ -119,7 +121,7 @@ impl World {
         );
         let ledgers = if scenario.shares_a_ledger { 1 } else { scenario.masters };
         let mut world = Self {
-            now: Time::from_secs(1000),
+            now: Self::BEGINS_AT,
             events: BTreeMap::new(),
             events_made: 0,
             network: Network::new(scenario.longest_delay, random.fork()),
@@ -144,7 +146,7 @@ impl World {
         };
         let trainers = (0..world.folders.len()).flat_map(|worker| world.scenario.trainers(worker));
         for host in trainers.chain(world.scenario.nodes()).chain([Host::Operator]).collect::<Vec<_>>() {
-            let delay = world.random.millis(1..300);
+            let delay = world.random.millis(1..300) + world.scenario.lateness_of(host);
             world.after(delay, Event::Start(host));
         }
         world.after(Duration::ZERO, Event::Election);

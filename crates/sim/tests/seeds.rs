@@ -119,6 +119,13 @@ fn a_job_goes_on_without_the_machines_that_its_trainers_have_left_out() {
 }
 
 #[test]
+fn a_member_that_has_yet_to_start_is_not_evicted_at_the_trainers_word() {
+    let swept = sweep(reshuffle_sim::FIRST_NEWCOMER_SEED..reshuffle_sim::FIRST_NEWCOMER_SEED + 15);
+    assert_eq!(swept.failures, Default::default());
+    assert!(swept.total.marks.contains("trainers leave out a member that has yet to start"));
+}
+
+#[test]
 fn only_a_broken_machine_that_the_job_can_do_without_is_told_to_leave() {
     let swept = sweep(FIRST_BREAKDOWN_SEED..FIRST_BREAKDOWN_SEED + 40);
     assert_eq!(swept.failures, Default::default());
