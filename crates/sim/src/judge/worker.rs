@@ -114,6 +114,8 @@ struct Knowledge {
     has_read_back: bool,
     /// As of its first needs for each epoch: copies that it had freed, or that the stream does not offer.
     wanted_though_held: BTreeMap<Epoch, BTreeSet<SampleId>>,
+    /// What it has fetched. That is kept only where nothing but the master crashes.
+    fetched: BTreeSet<SampleId>,
     /// The latest of each local rank.
     asks: BTreeMap<u16, Wish>,
     /// The ranks that have been given a slice, and have asked for none since.
@@ -471,6 +473,9 @@ impl WorkerWatch {
             mark!("a read hurries a fetch in an early start", is_filling);
             mark!("a read hurries a fetch outside an early start", !is_filling);
         }
+        if let (ToRelay::Fetch { wanted, .. }, FaultMix::MasterCrashes) = (message, self.fault_mix) {
+            self.process.fetched.extend(&wanted.samples);
+        }
         match message {
             ToRelay::Fetch { number, wanted } if !self.may_lose_samples() => {
                 self.process.validation.fetches_once((from, *number), &wanted.samples, &self.disk, slices)
@@ -520,7 +525,10 @@ impl WorkerWatch {
         if self.fault_mix == FaultMix::MasterCrashes {
             let held = self.disk.durable();
             let offered = arrivals.iter().flat_map(|arrival| arrival.wants.iter());
-            let samples = slice.iter().copied().chain(offered.filter_map(|it| it.sample()));
+            // "All but these" asks only for what the step offers, so it leaves out no sample that had to be fetched.
+            let is_open_ended = !arrivals.is_empty() && matches!(needs.wanted, Wanted::AllBut(_));
+            let others = slice.iter().filter(|it| !(is_open_ended && self.process.fetched.contains(it)));
+            let samples = others.copied().chain(offered.filter_map(|it| it.sample()));
             let wanted_anyway =
                 BTreeSet::from_iter(samples.filter(|it| wants(needs, it) && held.contains(it)));
             let first = self.process.wanted_though_held.entry(epoch).or_insert(wanted_anyway.clone());
