@@ -220,7 +220,9 @@ impl Relay {
     /// some parity, where one that never came would stall its worker.
     fn enqueue(&mut self, now: Time, sender: LinkId, content: Content, out: &mut Outbox) {
         let has_credit = content.purpose() == Purpose::Stream && self.credits.redeem(sender);
-        let Some(refused) = self.link.push(Waiting { sender, arrived: now, content, has_credit }) else {
+        let serial = self.counters.coming_serial();
+        let Some(refused) = self.link.push(Waiting { sender, arrived: now, serial, content, has_credit })
+        else {
             return;
         };
         tracing::debug!(?sender, "the link's queue is full");
@@ -351,7 +353,7 @@ impl Relay {
                     sender.count_forwarded(frames.len() as u64);
                     sender.backlog.sent_at = now;
                 }
-                self.counters.count_burst(&envelope, link_bytes);
+                self.counters.count_burst(&envelope, link_bytes, crossed.serial);
                 self.counters.tally().overflows += self.workers.deliver(now, &envelope.to, &frames, out);
             }
             Content::EndOfRepair { asker, block } => self.end_repair(asker, block, out),

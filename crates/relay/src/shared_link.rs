@@ -28,6 +28,8 @@ const MAX_WAITING_OTHERS: usize = 1 << 20;
 pub struct Waiting {
     pub sender: LinkId,
     pub arrived: Time,
+    /// Of the release that was coming then.
+    pub serial: Option<u64>,
     pub content: Content,
     /// It is a burst that came against a credit.
     pub has_credit: bool,
@@ -255,6 +257,7 @@ mod tests {
         Waiting {
             sender: LinkId(1),
             arrived,
+            serial: None,
             content: Content::burst(envelope, frames.into()).unwrap(),
             has_credit: false,
         }
@@ -269,7 +272,7 @@ mod tests {
         while let Some(Waiting { content: Content::Burst { envelope, link_bytes, .. }, .. }) =
             link.pop_crossed(now, false)
         {
-            counters.count_burst(&envelope, link_bytes);
+            counters.count_burst(&envelope, link_bytes, None);
             bursts += 1;
         }
         bursts

@@ -362,6 +362,18 @@ fn a_fetch_counts_towards_the_coming_release_though_the_link_has_run_on() {
 }
 
 #[test]
+fn a_fetch_that_crosses_after_a_release_counts_towards_it_if_it_was_waiting_by_then() {
+    let fetch = Envelope { to: Receivers::Everybody, purpose: Purpose::Fetch, payload_bytes: 1 };
+    let mut counters = Counters::default();
+    counters.follow_master(5, Some(5));
+    let before = counters.coming_serial();
+    counters.follow_master(6, Some(6));
+    counters.count_burst(&fetch, 10, before);
+    counters.count_burst(&fetch, 20, counters.coming_serial());
+    assert_eq!(counters.report().map(|(serial, it)| (serial, it.fetch_bytes)), [(6, 20), (5, 10)]);
+}
+
+#[test]
 fn a_stream_that_ran_on_and_was_given_up_counts_towards_the_release_before_it() {
     let mut counters = Counters::default();
     counters.follow_master(5, Some(5));

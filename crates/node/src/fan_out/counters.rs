@@ -57,13 +57,25 @@ impl Counters {
         }
     }
 
-    pub fn count_burst(&mut self, envelope: &Envelope, link_bytes: u64) {
-        self.count(envelope.purpose, envelope.payload_bytes, link_bytes);
+    /// The serial of the coming release, by the master's word.
+    pub fn coming_serial(&self) -> Option<u64> {
+        self.masters_serial
+    }
+
+    /// The answer to a fetch or a repair counts towards the release that was `coming` when it began to wait for the link.
+    pub fn count_burst(&mut self, envelope: &Envelope, link_bytes: u64, coming: Option<u64>) {
+        let is_late = coming == Some(self.counts[1].0);
+        self.add(envelope.purpose, envelope.payload_bytes, link_bytes, is_late);
     }
 
     pub fn count(&mut self, purpose: Purpose, payload_bytes: u32, link_bytes: u64) {
+        self.add(purpose, payload_bytes, link_bytes, false);
+    }
+
+    fn add(&mut self, purpose: Purpose, payload_bytes: u32, link_bytes: u64, is_late: bool) {
         // While the link runs on, fetches are what the coming release still waits for.
-        let tally = &mut self.counts[usize::from(purpose != Purpose::Stream && self.has_run_on())].1;
+        let is_of_the_one_before = purpose != Purpose::Stream && (is_late || self.has_run_on());
+        let tally = &mut self.counts[usize::from(is_of_the_one_before)].1;
         tally.link_bytes += link_bytes;
         tally.payload_bytes += u64::from(payload_bytes).min(link_bytes);
         match purpose {
