@@ -78,8 +78,12 @@ impl Director {
             self.relay_loads.update(now, self.sending().map_or(0.0, |it| self.share_sent(it)));
         }
         for (&link, node) in &self.nodes {
+            let has_work = self.delivery.as_ref().is_some_and(|it| it.sending().segments.has_work_for(link));
+            if has_work {
+                self.relay_rates.fed(link);
+            }
             if matches!(&node.kind, NodeKind::Sender(report) if !report.uses_its_rate) {
-                if self.delivery.as_ref().is_some_and(|it| it.sending().segments.has_work_for(link)) {
+                if has_work {
                     self.relay_rates.hindered(link);
                 } else {
                     self.relay_rates.unfed(link);

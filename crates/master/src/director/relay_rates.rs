@@ -74,6 +74,12 @@ impl RelayRates {
         }
     }
 
+    pub fn fed(&mut self, relay: LinkId) {
+        if let Some(claim) = self.relays.get_mut(&relay) {
+            claim.unfed_for = 0;
+        }
+    }
+
     /// Moves rate away from the relays that were hindered since the last call.
     /// If all are hindered the cause lies elsewhere, and the shares stay as they are.
     pub fn weigh(&mut self, now: Time) {
