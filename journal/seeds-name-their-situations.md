@@ -10,8 +10,29 @@
 | Script every case | Too long for races of timing, and a script misses what the judges see. Done where no seed could be found. |
 | **Marks, as in TigerBeetle** | Chosen. `mark!("text", condition)` sits at the branch of a fix, and the test demands it. Release builds have none. |
 
-A test in `crates/sim/tests/situations.rs` runs its seed, and then up to 99 more until one hits its marks. Each must keep the promises. So a common situation survives a change of course by itself. For a rare one the test fails, and prints the `reshuffle-sim find` command that gives a new seed.
+A test in `crates/sim/tests/situations.rs` runs its seed's job in up to 2,000 courses, until one hits its marks. Each must keep the promises. So a situation survives a change of course by itself. If none does, the test fails, and prints the `reshuffle-sim find` command that gives another job.
 A mark shows that the branch was taken, and not that the job would have failed without it. The marks of waits and of early starts are the broadest.
+
+## Other courses, not other jobs
+
+At first a test tried the 99 seeds after its own. But those draw other jobs, with other kinds of fault, and each new message of the product failed about ten tests. A seed's job is what makes its situation likely, so a test now keeps the job, and varies only the delays and the faults' times.
+
+| situation | new seeds, when last followed | courses of the same job |
+|---|---|---|
+| all ranks ask for their epoch again | 640 | 164 |
+| a move was torn | 1,507 | 170 |
+| a lease that was held over is refused | 4,018 | 204 |
+| a failed opening tears a copy | 2,123 | 239 |
+
+A search of new seeds for these four ran for 2 to 10 minutes of CPU time each, in vain. The courses took under half a minute for all. A number after a test's job skips so many courses, which saves the search until the next change.
+
+## A planted bug that only chance caught
+
+"Evict a member that is left out before it has started" passed 4,000 seeds. Its judge was intact. But every simulated machine starts with the job, so the situation took a worker that was down as it was added, under a master that had never heard it, and then left out by the trainers. Seeds from 15800000000 now aim at it: one machine starts 30 s late, and is added and left out meanwhile.
+
+## A false alarm
+
+Seed 31597 failed with "w5 has samples {6} sent again", and nothing was sent again. The step did not offer that sample, so w5 had fetched it. It then told a new master that it wanted all that the step offers, which the judge took to include the sample. The judge now passes over a sample only if the step does not offer it, the worker has fetched it, and the needs do not name it.
 
 ## What became of the tests
 

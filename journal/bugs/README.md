@@ -589,6 +589,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender whose bursts waited was taken for dead](transports/a-waiting-sender-was-taken-for-dead.md)
 - [An early start that lacked only its repeats cost another pass](transports/an-early-start-that-lacked-only-its-repeats.md)
 - [Many reads of repeats took the link](transports/many-reads-of-repeats-took-the-link.md)
+- [A late fetch counted towards the next epoch](transports/a-late-fetch-counted-towards-the-next-epoch.md)
+- [A sender with work counted as idle](transports/a-sender-with-work-counted-as-idle.md)
 
 ## Bytes and forecasts
 

@@ -17,9 +17,17 @@ enum Command {
         seeds: u64,
     },
     /// Runs one seed, and prints every message and fault
-    Replay { seed: u64 },
+    Replay {
+        /// Run this seed's job, with only the delays and faults of the other
+        #[arg(long)]
+        job: Option<u64>,
+        seed: u64,
+    },
     /// Finds the first seed in which all of these marks are hit
     Find {
+        /// Run this seed's job, with only the delays and faults of each of the others
+        #[arg(long)]
+        job: Option<u64>,
         #[arg(long, default_value_t = 0)]
         from: u64,
         #[arg(long, default_value_t = 100_000)]
@@ -50,8 +58,8 @@ fn main() -> ExitCode {
             );
             failures.is_empty()
         }
-        Command::Find { from, seeds, marks } => {
-            let found = reshuffle_sim::find(from..from + seeds, &marks);
+        Command::Find { job, from, seeds, marks } => {
+            let found = reshuffle_sim::find(job, from..from + seeds, &marks);
             match &found {
                 Some((seed, Ok(_))) => println!("seed {seed}"),
                 Some((seed, Err(breach))) => println!("seed {seed} fails first: {breach}"),
@@ -65,9 +73,9 @@ fn main() -> ExitCode {
                 fs::create_dir_all(&dir).and_then(|()| (0..).zip(target.examples()).try_for_each(write));
             written.inspect_err(|error| eprintln!("cannot write to {}: {error}", dir.display())).is_ok()
         }
-        Command::Replay { seed } => {
-            reshuffle_sim::replay(seed).inspect_err(|breach| println!("seed {seed}: {breach}")).is_ok()
-        }
+        Command::Replay { job, seed } => reshuffle_sim::replay(job.unwrap_or(seed), seed)
+            .inspect_err(|breach| println!("seed {seed}: {breach}"))
+            .is_ok(),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -60,17 +60,22 @@ pub struct Sweep {
 
 /// On failure, the promise that was broken and how.
 pub fn run(seed: u64) -> Result<Outcome, String> {
-    catch_unwind(AssertUnwindSafe(|| play(seed, seed, Trace::default()))).unwrap_or_else(|panic| {
+    run_job(seed, seed)
+}
+
+/// Runs one seed's job with the delays and faults of another.
+fn run_job(job: u64, seed: u64) -> Result<Outcome, String> {
+    catch_unwind(AssertUnwindSafe(|| play(job, seed, Trace::default()))).unwrap_or_else(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         Err(format!("panic: {}", text.unwrap_or_default()))
     })
 }
 
-/// As [`run`], printing every message and fault.
-pub fn replay(seed: u64) -> Result<Outcome, String> {
-    println!("{}", Scenario::draw(seed));
-    play(seed, seed, Trace::printing())
+/// Runs one seed's job with the delays and faults of `seed`, printing every message and fault.
+pub fn replay(job: u64, seed: u64) -> Result<Outcome, String> {
+    println!("{}", Scenario::draw(job));
+    play(job, seed, Trace::printing())
 }
 
 /// Runs one seed's job with the delays and faults of each of the `courses`. Returns the first breach.
@@ -91,8 +96,13 @@ pub fn sweep(seeds: Range<u64>) -> Sweep {
     sweep
 }
 
-/// The first of these seeds that fails, or in which all of these marks are hit, with its outcome.
-pub fn find(seeds: Range<u64>, marks: &[impl AsRef<str> + Sync]) -> Option<(u64, Result<Outcome, String>)> {
+/// The first of these seeds that fails, or in which all of these marks are hit, with its outcome. Each runs its own
+/// job, unless one is given.
+pub fn find(
+    job: Option<u64>,
+    seeds: Range<u64>,
+    marks: &[impl AsRef<str> + Sync],
+) -> Option<(u64, Result<Outcome, String>)> {
     let ends_the_search = |(_, outcome): &(u64, Result<Outcome, String>)| {
         outcome.as_ref().ok().is_none_or(|it| marks.iter().all(|mark| it.marks.contains(mark.as_ref())))
     };
@@ -100,7 +110,8 @@ pub fn find(seeds: Range<u64>, marks: &[impl AsRef<str> + Sync]) -> Option<(u64,
     let mut start = seeds.start;
     while start < seeds.end {
         let end = seeds.end.min(start + (start - seeds.start).clamp(1, LONGEST_BATCH));
-        let found = (start..end).into_par_iter().map(|seed| (seed, run(seed))).find_first(ends_the_search);
+        let run = |seed| (seed, run_job(job.unwrap_or(seed), seed));
+        let found = (start..end).into_par_iter().map(run).find_first(ends_the_search);
         if found.is_some() {
             return found;
         }

@@ -11,17 +11,18 @@ use reshuffle_sim::{
     stragglers::{Upsets, bytes_around_a_run_on, restart_the_master_over_old_hashes},
 };
 
-/// So many seeds are tried, from the test's own on, before the test asks for a new one.
-const NEIGHBOURS: u64 = 100;
+/// So many courses of a test's job are tried before the test asks for another job.
+const COURSES: u64 = 2000;
 
-/// Runs seeds from this one on until one hits all of the marks. Each must keep the promises.
-fn check(seed: u64, marks: &[&str]) {
+/// Runs this seed's job with the delays and faults of that seed and those after it, until one hits all of the marks. Each
+/// must keep the promises. The first few may be `skipped`, which saves the search where the situation is rare.
+fn check(job: u64, skipped: u64, marks: &[&str]) {
     const TOOL: &str = "cargo run --profile sim -p reshuffle-sim --";
-    match reshuffle_sim::find(seed..seed + NEIGHBOURS, marks) {
+    match reshuffle_sim::find(Some(job), job + skipped..job + skipped + COURSES, marks) {
         Some((_, Ok(_))) => {}
-        Some((seed, Err(breach))) => panic!("{breach}\nTo see how: {TOOL} replay {seed}"),
+        Some((seed, Err(breach))) => panic!("{breach}\nTo see how: {TOOL} replay --job {job} {seed}"),
         None => panic!(
-            "seed {seed} no longer reaches this test's situation. For one that does: {TOOL} find --from {seed} {}",
+            "job {job} no longer reaches this test's situation. For one that does: {TOOL} find --from {job} {}",
             Vec::from_iter(marks.iter().map(|mark| format!("\"{mark}\""))).join(" ")
         ),
     }
@@ -59,6 +60,32 @@ fn bursts_that_are_taken_back_from_a_relay_count_as_link_bytes() {
 #[ignore = "a known issue"]
 fn a_read_that_has_waited_for_its_round_is_left_to_the_stream() {
     let job = 627_061_700_097;
+    assert_eq!(reshuffle_sim::breach_in_other_courses(job, job..job + 20), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_slow_port_does_not_have_other_workers_fetch_their_next_round() {
+    let job = 527_062_700_275;
+    assert_eq!(reshuffle_sim::breach_in_other_courses(job, job..job + 20), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn repeats_are_not_fetched_from_senders_while_the_master_is_down() {
+    let job = 202_061_700_048;
+    assert_eq!(reshuffle_sim::breach_in_other_courses(job, job..job + 200), None);
+}
+
+#[test]
+fn a_fetch_that_waits_for_the_link_at_a_release_counts_towards_that_release() {
+    let breach = |job| reshuffle_sim::run(job).err();
+    assert_eq!([627_062_700_080, 627_062_700_212, 627_062_700_258].map(breach), [None, None, None]);
+}
+
+#[test]
+fn a_sender_has_the_cap_as_soon_as_it_is_given_a_pass() {
+    let job = 30_007_200_004;
     assert_eq!(reshuffle_sim::breach_in_other_courses(job, job..job + 20), None);
 }
 
@@ -123,10 +150,10 @@ fn a_founding_that_lost_a_race_is_not_forced_on_the_run_that_won() {
 }
 
 macro_rules! situations {
-    ($($test:ident: $seed:literal, $($mark:literal),+;)+) => {$(
+    ($($test:ident: $job:literal $(+ $skipped:literal)?, $($mark:literal),+;)+) => {$(
         #[test]
         fn $test() {
-            check($seed, &[$($mark),+]);
+            check($job, 0 $(+ $skipped)?, &[$($mark),+]);
         }
     )+};
 }
@@ -137,7 +164,7 @@ situations! {
     a_sample_is_written_by_the_lane_that_receives_it:
         2_970_000_850, "a sample that has landed is put";
     the_samples_of_an_overruled_addition_leave_room_for_the_rest_of_an_epoch:
-        400_390_061_641, "a worker drops the samples of an overruled addition";
+        400_390_061_918, "a worker drops the samples of an overruled addition";
     samples_that_are_dropped_before_any_release_leave_the_disks_at_once:
         400_390_060_133, "a worker erases a sample that was dropped before any release";
     a_read_waits_for_no_more_than_two_rounds:
@@ -149,23 +176,23 @@ situations! {
     the_validation_part_is_not_held_up_by_the_fetches_of_an_early_start:
         2_250_001_443, "trainers wait for their validation part before an early release";
     a_recovery_that_is_cut_short_can_be_repeated:
-        11_220_003_252, "a store opens with the record of a move that was torn";
+        11_220_003_252 + 170, "a store opens with the record of a move that was torn";
     a_launch_on_fewer_machines_can_validate_first_on_a_small_disk:
         1_750_009_226, "an earlier launch's slice makes way for the validation part";
     an_earlier_launch_does_not_evict_a_worker_that_it_turns_away:
         1_750_009_404, "a master turns away a worker of a later launch";
     a_lease_that_is_refused_after_a_wipe_holds_nothing_over:
-        413_220_006_694, "the lease of a slice that was held over is refused";
+        413_220_006_694 + 204, "the lease of a slice that was held over is refused";
     repairs_for_workers_that_have_left_do_not_hold_up_the_members:
         1_750_009_405, "a sender drops the repairs of a worker that has left";
     a_job_whose_link_is_full_of_resent_datagrams_is_not_stuck:
         1_583_016_438, "resent datagrams take an epoch past its usual deadline";
     a_copy_that_a_failed_opening_has_torn_may_be_listed_before_it_is_hashed:
-        30_642, "a failed opening of a store tears a copy";
+        30_642 + 239, "a failed opening of a store tears a copy";
     a_lease_that_was_given_up_for_other_members_stays_revoked_when_the_members_change_back:
-        11_220_002_430, "all ranks ask for their epoch again after the members have changed";
+        11_220_002_430 + 164, "all ranks ask for their epoch again after the members have changed";
     a_wiped_worker_may_hear_what_its_trainers_hold_before_it_hears_of_its_launch:
-        1_750_009_714, "a worker hears what its trainers hold before it hears of its launch";
+        1_750_010_004, "a worker hears what its trainers hold before it hears of its launch";
     a_read_in_an_early_start_does_not_wait_long_behind_other_fetches:
         95_028_415, "a read waits while a long stream goes by", "a read hurries a fetch in an early start";
     a_read_does_not_wait_behind_all_the_ordinary_fetches_of_a_repeated_source:
@@ -197,7 +224,7 @@ situations! {
     a_job_that_was_founded_twice_goes_on_after_a_backup_of_either_run_is_put_back:
         13_430_002_473, "an operator empties a worker's folder that is of another run";
     a_worker_whose_retries_have_no_room_tells_the_master:
-        2_970_010_373, "only samples that wait for a retry lack room";
+        2_970_010_527, "only samples that wait for a retry lack room";
     a_worker_gives_up_the_slice_of_a_first_release_that_was_overruled:
         13_430_002_671, "a first release is overruled";
     a_disk_from_before_a_launch_or_an_upgrade_counts_as_an_old_one:
@@ -223,7 +250,7 @@ situations! {
         "the job has no faults",
         "a worker that reads have made unready does not hold the next round back";
     a_launch_takes_effect_only_with_the_promise_of_every_ledger:
-        14_191_016_504, "a launch waits for a ledger's promise";
+        14_191_018_377, "a launch waits for a ledger's promise";
     the_two_sides_of_a_split_keep_their_own_records_through_an_upgrade:
         13_441_005_515, "a job whose history has forked is upgraded";
     reads_in_file_order_wait_no_longer_than_the_pass:
@@ -233,9 +260,9 @@ situations! {
     a_job_goes_on_from_a_record_that_only_another_master_was_shown:
         14_210_000_766, "a master takes a record that was shown to another";
     a_proposal_gives_way_to_a_committed_record_that_it_passes_over:
-        13_000_000_497, "a forgotten proposal gives way";
+        13_000_000_784, "a forgotten proposal gives way";
     an_early_start_that_lacks_only_its_repeats_is_not_followed_by_another_pass:
-        202_061_700_048,
+        202_061_700_048 + 284,
         "only the master crashes",
         "an early start goes on to its repeats though trainers have moved on";
     a_read_does_not_wait_behind_a_refill_that_lacks_room:
@@ -246,5 +273,5 @@ situations! {
 
 #[test]
 fn a_launch_waits_for_a_silent_master() {
-    check(500_000_323, &["a launch waits for a silent master"]);
+    check(500_000_323, 0, &["a launch waits for a silent master"]);
 }

@@ -8,4 +8,8 @@
 
 **Fix.** It lasts only while the start is held up.
 
-**Test.** That seed, in `an_early_start_that_lacks_only_its_repeats_is_not_followed_by_another_pass`.
+**Test.** That seed showed it until new messages changed its course. `an_early_start_that_lacks_only_its_repeats_is_not_followed_by_another_pass` runs the same job, in a course that need not have so long an outage.
+
+## What is left
+
+If the master stays down for a second or two beyond those 5 s, all repeats have been fetched by the time that it returns. Five of the first 285 courses of that job then break promise 4's allowance, with up to 1.82 MB for 1.2. To wait instead would stop the trainers for the whole outage. `repeats_are_not_fetched_from_senders_while_the_master_is_down` shows it.
