@@ -119,6 +119,13 @@ fn a_job_goes_on_without_the_machines_that_its_trainers_have_left_out() {
 }
 
 #[test]
+fn a_member_that_has_yet_to_start_is_not_evicted_at_the_trainers_word() {
+    let swept = sweep(reshuffle_sim::FIRST_NEWCOMER_SEED..reshuffle_sim::FIRST_NEWCOMER_SEED + 15);
+    assert_eq!(swept.failures, Default::default());
+    assert!(swept.total.marks.contains("trainers leave out a member that has yet to start"));
+}
+
+#[test]
 fn only_a_broken_machine_that_the_job_can_do_without_is_told_to_leave() {
     let swept = sweep(FIRST_BREAKDOWN_SEED..FIRST_BREAKDOWN_SEED + 40);
     assert_eq!(swept.failures, Default::default());
@@ -320,7 +327,7 @@ fn seeds_that_once_failed_pass() {
         300_500_000_048, 300_500_000_059, 300_500_000_072, 300_500_000_088, 300_500_000_313, 301_390_000_108,
         302_390_000_116, 308_197_001_645, 400_390_060_130, 401_890_080_699, 402_390_010_127, 413_020_004_166,
         413_181_000_330, 500_181_000_425, 502_192_000_248, 502_192_000_326, 513_440_000_873, 513_441_001_702,
-        427_062_700_005, 13_470_005_009, 14_220_004_392, 513_460_000_976, 513_480_001_326,
+        31_597, 427_062_700_005, 13_470_005_009, 14_220_004_392, 513_460_000_976, 513_480_001_326,
     ];
     SEEDS.par_iter().for_each(|&seed| assert_eq!(run(seed).err(), None, "seed {seed}"));
 }
