@@ -135,7 +135,6 @@ def cost_of(job, life, ending, transport, has_a_manifest, slices=6):  # noqa: F8
 
 LIVES = [plain, early_start, readers, rounds, later_epoch, rest_of_an_epoch, short_epochs, other_ranks]
 MAKE_A_MANIFEST = [view, added_source]
-QUICK = [(life, "tar", "peers", True) for life in (rest_of_an_epoch, added_source, short_epochs)]
 CASES = [
     *((life, "tar", it, has) for life in LIVES for it in ("peers", "relay") for has in (True, False)),
     *((life, "tar", it, True) for life in MAKE_A_MANIFEST for it in ("peers", "relay")),
@@ -150,21 +149,24 @@ CASES = [
 ]
 
 
+def depends_on_timing(life, _ending, _transport, has_a_manifest):
+    """What trainers read during the pass comes on top of it, one sample at a time."""
+    return life is early_start and has_a_manifest
+
+
 @pytest.mark.parametrize(
     ("life", "ending", "transport", "has_a_manifest"),
-    [pytest.param(*case, marks=[pytest.mark.slow] * (case not in QUICK)) for case in CASES],
+    [pytest.param(*case, marks=[pytest.mark.slow] * depends_on_timing(*case)) for case in CASES],
 )
 def test_a_life_reads_the_store_once(job, life, ending, transport, has_a_manifest):  # noqa: F811
     passes, requests = cost_of(job, life, ending, transport, has_a_manifest)
-    if life is early_start and has_a_manifest:
-        # What trainers read during the pass comes on top, one sample at a time.
+    if depends_on_timing(life, ending, transport, has_a_manifest):
         assert passes <= 1.2
     else:
         assert passes <= 1.05
         assert requests <= 0.3
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("life", [plain, later_epoch, view])
 def test_so_it_does_under_peers_with_no_room_for_mirrors(job, life):  # noqa: F811
     passes, requests = cost_of(
@@ -174,7 +176,6 @@ def test_so_it_does_under_peers_with_no_room_for_mirrors(job, life):  # noqa: F8
     assert requests <= 0.3
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("life", [rest_of_an_epoch, added_source, short_epochs])
 def test_scattered_samples_are_read_in_ranges_with_no_room_for_mirrors(job, life):  # noqa: F811
     for host in HOSTS:

@@ -123,7 +123,6 @@ def test_so_does_a_lone_sender_with_a_manifest(job):
     job.assert_read_once()
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("ending", [*(it for it in SHARD_OF if it != "tar"), "mds"])
 def test_a_pass_in_file_order_reads_shards_of_every_format_once(job, ending):
     job.use_shards(ending)
@@ -407,7 +406,6 @@ def test_a_coded_job_reads_very_uneven_shards_once(job, has_a_manifest):
     assert not any(GOES_BACK in machine.log.read_text() for machine in job.machines)
 
 
-@pytest.mark.slow
 def test_a_lost_sender_of_one_large_file_adds_only_its_share(job):
     job.use_shards("tar", [300])
     job.launch("--senders", 4, *RELAY, slices=5.5)
@@ -417,7 +415,6 @@ def test_a_lost_sender_of_one_large_file_adds_only_its_share(job):
     job.assert_read_once(shares_more=1)
 
 
-@pytest.mark.slow
 def test_a_relaunch_whose_head_is_new_reads_only_the_lost_share_again(job):
     for epoch, hosts in enumerate([HOSTS, "xbcd"]):
         job.launch("--job", "j", "--senders", "auto", hosts=hosts)

@@ -3,6 +3,7 @@
 use std::{
     fs, io,
     net::{SocketAddr, TcpListener, TcpStream},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -128,7 +129,7 @@ fn a_copied_corpus_is_compared_in_one_pass_whose_bytes_the_holders_keep() {
         assert!(senders.iter().all(|it| copies_in(&it.staging).len() == 2 * SHARDS / 3));
         assert_all_is_read_from_copies(&senders, corpus, &manifest);
     }
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         let compressed = |number| gzip(tar_of(100 + number, 10, 10_000));
         (0..SHARDS).for_each(|number| corpus.put(format!("z{number}.tar.gz"), compressed(number)));
         let bytes = put_shards(&corpus, "tar", |it| it);
@@ -138,7 +139,7 @@ fn a_copied_corpus_is_compared_in_one_pass_whose_bytes_the_holders_keep() {
 
 #[test]
 fn a_copy_that_differs_is_refused_whoever_holds_it_and_leaves_no_mirror() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         put_shards(&corpus, "tar", |it| it);
         let manifest = index_as_a_folder(&corpus);
         (0..SHARDS).for_each(|number| corpus.put(format!("{number}.tar"), tar_of(50 + number, 10, 100_000)));
@@ -155,7 +156,7 @@ fn a_copy_that_differs_is_refused_whoever_holds_it_and_leaves_no_mirror() {
 
 #[test]
 fn checksums_take_no_pass_of_their_own() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         let bytes = put_shards(&corpus, "tar", |it| it);
         let line = |number: usize| {
             let hash = Md5::digest(fs::read(corpus.root.join(format!("{number}.tar"))).unwrap());
@@ -181,7 +182,7 @@ fn checksums_take_no_pass_of_their_own() {
 
 #[test]
 fn every_sender_fetches_the_manifest_wherever_it_is_and_lists_nothing() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         // The manifest takes several pieces.
         corpus.put("0.tar", tar_of(0, 30_000, 8));
         for (first, gone) in [(0, 7), (5, 2)] {
@@ -209,7 +210,7 @@ fn every_sender_fetches_the_manifest_wherever_it_is_and_lists_nothing() {
 
 #[test]
 fn only_a_sound_manifest_of_the_wanted_edition_is_taken() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         corpus.put("0.tar", tar_of(0, 100, 8));
         let (of_the_store, of_the_folder, senders) =
             (corpus.index().unwrap(), index_as_a_folder(&corpus), senders(&corpus, 4));
@@ -233,7 +234,7 @@ fn only_a_sound_manifest_of_the_wanted_edition_is_taken() {
 
 #[test]
 fn a_holder_that_could_not_keep_its_share_does_not_take_it_up() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         put_shards(&corpus, "tar.gz", gzip);
         fs::write(corpus.scratch.join(".disk1"), "is no folder").unwrap();
         let senders = senders(&corpus, 2);
@@ -247,7 +248,7 @@ fn a_holder_that_could_not_keep_its_share_does_not_take_it_up() {
 
 #[test]
 fn nobody_waits_for_another_sender_in_a_shared_folder() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         put_shards(&corpus, "tar.gz", gzip);
         let senders = senders_of(&corpus.location, &vec![corpus.scratch.join(".home"); 3]);
         let folder = &senders[0].staging;
@@ -290,7 +291,7 @@ fn stripe_on(sender: &Sender) -> PathBuf {
 
 #[test]
 fn the_stripes_of_a_large_shard_are_kept_by_all_senders_as_one_reads_it() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         put_one_large_shard(&corpus);
         for is_compared in [false, true] {
             let senders = senders(&corpus, 4);
@@ -311,7 +312,7 @@ fn the_stripes_of_a_large_shard_are_kept_by_all_senders_as_one_reads_it() {
 
 #[test]
 fn a_stripe_is_downloaded_by_its_holder_and_again_once_it_is_damaged() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         put_one_large_shard(&corpus);
         let (manifest, senders) = (corpus.index().unwrap(), senders(&corpus, 4));
         let opened = open_all(&senders, &corpus, &manifest);
@@ -320,10 +321,15 @@ fn a_stripe_is_downloaded_by_its_holder_and_again_once_it_is_damaged() {
         assert!(!labels(&manifest).iter().any(is_wrong));
         for sender in &senders {
             // Its last samples, of which one goes on in the next stripe.
-            let (stripe, mut bytes) = (stripe_on(sender), fs::read(stripe_on(sender)).unwrap());
-            let end = bytes.len();
-            bytes[end - 2000] ^= 1;
-            fs::write(stripe, bytes).unwrap();
+            let (stripe, bytes) = (stripe_on(sender), fs::read(stripe_on(sender)).unwrap());
+            let at = bytes.len() - 2000;
+            // In place, since a holder that found the stripe short would make it again.
+            fs::File::options()
+                .write(true)
+                .open(stripe)
+                .unwrap()
+                .write_all_at(&[!bytes[at]], at as u64)
+                .unwrap();
             let damaged = labels(&manifest).into_iter().find(is_wrong).unwrap();
             assert!(opened[0].changed(&damaged).is_transient());
             assert!(!labels(&manifest).iter().any(is_wrong));
@@ -333,7 +339,7 @@ fn a_stripe_is_downloaded_by_its_holder_and_again_once_it_is_damaged() {
 
 #[test]
 fn dropped_samples_are_erased_in_every_stripe_under_any_version_of_their_shard() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         put_one_large_shard(&corpus);
         for is_of_the_folder in [false, true] {
             _ = fs::remove_file(corpus.manifest_path());
@@ -357,7 +363,7 @@ fn dropped_samples_are_erased_in_every_stripe_under_any_version_of_their_shard()
 
 #[test]
 fn shards_of_few_samples_are_looked_for_where_indexing_has_kept_them() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         (0..24).for_each(|number| corpus.put(format!("{number}.tar"), tar_of(number, 2, 200_000)));
         let senders = senders(&corpus, 3);
         assert_all_is_read_from_copies(&senders, &corpus, &index_by(&senders[0], &corpus).unwrap());
@@ -366,7 +372,7 @@ fn shards_of_few_samples_are_looked_for_where_indexing_has_kept_them() {
 
 #[test]
 fn sources_of_one_file_each_are_staged_by_all_senders() {
-    in_s3(|mut corpus| {
+    in_s3_with_no_disk(|mut corpus| {
         let source = |number| {
             corpus.put(format!("s{number}/a.tar.gz"), gzip(tar_of(number, 10, 10_000)));
             NamedSource::new(&format!("s{number}"), corpus.name(&format!("s{number}")).parse().unwrap())
@@ -388,7 +394,7 @@ fn sources_of_one_file_each_are_staged_by_all_senders() {
 
 #[test]
 fn repairs_that_come_in_every_epoch_end_by_paying_for_mirrors() {
-    in_s3(|corpus| {
+    in_s3_with_no_disk(|corpus| {
         put_shards(&corpus, "tar", |it| it);
         let senders = senders(&corpus, 1);
         let manifest = index_by(&senders[0], &corpus).unwrap();

@@ -40,6 +40,16 @@ pub fn in_s3(test: impl FnOnce(Fixture)) {
 
 /// Serves S3 from this process and runs the calling test again in a child, which has its own environment.
 pub fn in_s3_with(settings: &[(&str, &str)], test: impl FnOnce(Fixture)) {
+    in_s3_under(&env::temp_dir(), settings, test);
+}
+
+/// As [`in_s3`], with all files in memory if there is room. A sender counts as lost once a busy disk has held it up for 10 s.
+pub fn in_s3_with_no_disk(test: impl FnOnce(Fixture)) {
+    let has_room = rustix::fs::statvfs("/dev/shm").is_ok_and(|it| it.f_bavail * it.f_frsize > 2 << 30);
+    in_s3_under(&if has_room { "/dev/shm".into() } else { env::temp_dir() }, &[], test);
+}
+
+fn in_s3_under(folder: &Path, settings: &[(&str, &str)], test: impl FnOnce(Fixture)) {
     if let Some(scratch) = env::var_os("TEST_S3_ROOT").map(PathBuf::from) {
         let root = scratch.join("bucket/some/data");
         fs::create_dir_all(&root).unwrap();
@@ -47,7 +57,7 @@ pub fn in_s3_with(settings: &[(&str, &str)], test: impl FnOnce(Fixture)) {
         test(Fixture { location: "s3://bucket/some/data".parse().unwrap(), root, scratch: scratch.clone() });
         return fs::write(scratch.join("passed"), "").unwrap();
     }
-    let scratch = tempfile::tempdir().unwrap();
+    let scratch = tempfile::tempdir_in(folder).unwrap();
     let server = S3Server::start(scratch.path());
     let child = Command::new(env::current_exe().unwrap())
         .args(["--exact", std::thread::current().name().unwrap()])
