@@ -286,6 +286,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [The limits and their proofs](the-limits-and-their-proofs.md)
 - [Seeds name their situations](seeds-name-their-situations.md)
 - [Tests that changed since 0.4.0](tests-that-changed-since-0-4-0.md)
+- [Tests that changed since 0.5.0](tests-that-changed-since-0-5-0.md)
 - [The checks after the four rules](checks-after-the-four-rules.md)
 - [Hours of churn](hours-of-churn.md)
 - [The checks after stores, lost machines, lanes and views](checks-after-stores-and-lost-machines.md)

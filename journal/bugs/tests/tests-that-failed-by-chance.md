@@ -25,6 +25,8 @@ We guessed wrong twice, for want of the master's log. The first guess was that t
 
 **`test_a_life_misses_no_takedown_or_drop`** stopped a `--new-job` launch after 12 s with no slice, and its judge then held the disks to the job that this launch had deleted. Such a launch now gets as long as a promised one.
 
+**`a_stripe_is_downloaded_by_its_holder_and_again_once_it_is_damaged`** found no damaged sample in 3 of 16 runs, all at one moment on a busy disk, and then passed over 60. We did not see the cause itself. A holder that its disk holds up for 10 s rightly counts as lost, and its stripe is then read elsewhere; with the disk frozen twice for 12 s, 4 of 12 runs failed, though at other lines. So the tests of sharing now keep their files in memory. The test also emptied the stripe as it damaged it, and now writes one byte.
+
 **All tests of a pytest worker shared one cache.** A test that passes gives its `tmp_path` up, so the next may get the same path, and found its manifests. Each now has its own.
 
 ## Not explained
