@@ -10,6 +10,7 @@ import pytest
 from cluster import output_of, wait_until
 from counted_bucket import SHARD_OF, Port, random_rows, tar_of
 from launches import finish, train
+from open_bugs import bug_shows
 from test_automatic_senders import AUTO, have_senders
 from test_shares import small_disk  # noqa: F401
 from test_store_passes import HOSTS, is_from, job  # noqa: F401
@@ -198,6 +199,21 @@ def test_a_new_job_leaves_no_mirror_of_a_rewritten_shard_with_its_last_holder(jo
         assert bool(mirrors_with(job, shards[3][-1])) == (not flags)
         finish(job.machines)
         job.objects["03.tar"] = tar_of(shards[3][:-2])
+
+
+@pytest.mark.slow
+def test_a_new_job_under_a_manifest_leaves_no_mirror_of_a_rewritten_shard(job):  # noqa: F811
+    job.objects.clear()
+    shards = [random_rows(number, 2) for number in range(8)]
+    job.objects |= {f"{number:02}.tar": tar_of(rows) for number, rows in enumerate(shards)}
+    for flags in [(), ("--new-job",)]:
+        job.launch(*AUTO, "--job", "j", *job.manifest(), *flags, **ROOMY)
+        await_workers(job.machines)
+        finish(job.machines)
+        assert flags or mirrors_with(job, shards[3][-1])
+        job.objects["03.tar"] = tar_of(shards[3][:-2])
+    with bug_shows():
+        assert not mirrors_with(job, shards[3][-1])
 
 
 def test_a_file_that_is_refused_leaves_no_stripes(job):  # noqa: F811

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import output_of, wait_until, write_corpus
+from cluster import GaveUp, output_of, wait_until, write_corpus
 from open_bugs import bug_shows
 from recipes import command, refusal
 from test_indexing_in_place import Listing, Samples, TakeDown, Up
@@ -150,6 +150,25 @@ def test_a_job_goes_back_to_its_manifest_once_its_link_leaves_a_copy_of_a_later_
     link.point_at(other)
     job.command("corpus", "drop", "--keys", listing([dropped]))
     assert keys_of(job, 2) == set(rest)
+
+
+@pytest.mark.slow
+@of_a_folder
+def test_a_job_goes_on_once_a_place_that_never_had_its_manifest_is_deleted(
+    up: Up, folder: Path, tmp_path: Path, path: Path, link: Link, other: Path
+) -> None:
+    job = up(1, "--job", "ours", "--manifest", link.given, "--readers", 2, corpus=folder)
+    job.epoch(0)
+    (folder / "new.bin").write_bytes(b"new")
+    output_of("index", folder, "--manifest", path)
+    (tmp_path / "copy").mkdir()
+    link.point_at(Path(shutil.copy(path, tmp_path / "copy")))
+    job.epoch(1)
+    link.point_at(other)
+    job.epoch(2)
+    shutil.rmtree(tmp_path / "copy")
+    with bug_shows(GaveUp):
+        job.epoch(3)
 
 
 @of_a_folder

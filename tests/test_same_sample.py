@@ -8,17 +8,19 @@ import shutil
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 import reshuffle
 from cluster import Cluster, output_of, wait_until
+from memory_bucket import bucket
 from open_bugs import bug_shows
 from recipes import command, refusal
 from test_added_copies import rows
 from test_corpus_lists import write
 from test_indexing_in_place import Up
-from test_takedown import listing, take_down, visible  # noqa: F401
+from test_takedown import listing, store, take_down, visible  # noqa: F401
 from test_takedown_jobs import keys_of
 
 TakeDown = Callable[[object, list[str]], str]
@@ -254,6 +256,42 @@ def test_a_row_that_was_followed_by_its_bytes_stays_down_under_other_columns(
     output_of(*index)
     output_of(*index, "--columns", "id")
     assert ids_under(folder, manifest, "id") == [0, 2, 3, 4, 5]
+
+
+def test_a_takedown_that_is_made_while_index_follows_another_is_followed_too(
+    monkeypatch: pytest.MonkeyPatch, tmp_path: Path, take_down: TakeDown
+) -> None:
+    index = ["index", "s3://bucket", "--no-staging", "--manifest", manifest := tmp_path / "job"]
+    objects, late = {"a.jsonl": shard_of(0, 1, 2, 3)}, ["a.jsonl#2"]
+
+    def take_down_once_following_has_begun(request: Any) -> None:
+        if "b.jsonl" in request.path and late and any(tmp_path.glob("job.found-*")):
+            take_down(manifest, [late.pop()])
+
+    with bucket(monkeypatch, objects, interfere=take_down_once_following_has_begun):
+        output_of(*index)
+        take_down(manifest, ["a.jsonl#1"])
+        objects["b.jsonl"] = objects.pop("a.jsonl")
+        output_of(*index, "--columns", "id")
+        assert not late
+        assert visible("s3://bucket", manifest, columns=["id"]) == {"b.jsonl#0", "b.jsonl#3"}
+
+
+@pytest.mark.slow
+def test_index_demands_no_manifest_that_a_failed_one_never_published(
+    store: Any, folder: Path, take_down: TakeDown
+) -> None:
+    index = ["index", folder, "--manifest", manifest := f"{store.url}/job"]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*index)
+    take_down(manifest, ["a.jsonl#2"])
+    store.interfere = lambda it: it.command == "PUT" and it.path == "/job" and (403, b"")
+    refusal(*index, "--columns", "id")
+    store.interfere = lambda _: None
+    write(folder, {"b.jsonl": shard_of(3, 4)})
+    done = command(*index)
+    with bug_shows(saying="are not found in the corpus"):
+        assert done.returncode == 0, done.stderr
 
 
 @pytest.mark.parametrize("has_more_columns", [False, True])

@@ -229,6 +229,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A row that was down by its bytes returned under other columns](changes/a-row-that-was-down-by-its-bytes-returned.md)
 - [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
 - [Ties of rows to their files bred two bugs, and came too late](changes/ties-to-files-bred-two-bugs.md)
+- [A takedown that was made during `index` was not followed](changes/a-takedown-during-index-was-not-followed.md)
+- [A failed `index` left a demand for its draft](changes/a-failed-index-left-a-demand-for-its-draft.md)
+- [Deleting another manifest's folder stopped a job](changes/deleting-another-manifests-folder-stopped-a-job.md)
+- [A holder kept a rewritten shard under `--manifest`](changes/a-holder-kept-a-rewritten-shard-under-a-manifest.md)
 - [The trail forgot where a link had moved on to](changes/the-trail-forgot-where-a-link-had-moved-on-to.md)
 - [An addition brought a renamed row back](changes/an-addition-brought-a-renamed-row-back.md)
 - [Each reader had its own idea of where a link had led](changes/each-reader-had-its-own-places.md)

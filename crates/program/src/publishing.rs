@@ -84,8 +84,12 @@ pub fn index_at(
             upload(shared, &made, former).map(|()| made)?
         }
     };
-    // The first may have come meanwhile.
-    (!has_takedowns).then(|| follow(&made)).transpose()?;
+    // More may have been made on the former manifest, for as long as it was there.
+    let current = followed.take().and_then(|mut it| it.have_all_followed_into(&made).then_some(it));
+    match current {
+        Some(_) => followed.set(current),
+        None => follow(&made)?,
+    }
     let aside = former.filter(|it| *it != made.digest()).map(|it| place.set_aside_as(it)).transpose()?;
     Ok((made, aside, followed.take()))
 }

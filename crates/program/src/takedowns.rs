@@ -63,6 +63,8 @@ pub struct Takedowns {
     home: ManifestPlace,
     places: Series<Takedown>,
     is_of_a_copy: bool,
+    /// How many takedowns of other manifests there were when [`Self::follow_into`] began.
+    followed: usize,
 }
 
 impl Takedowns {
@@ -82,7 +84,8 @@ impl Takedowns {
             (course.given, course.trail) = (ManifestPlace::Path(original), Vec::new());
         }
         let manifest = course.given.clone();
-        Self { home: manifest.clone(), manifest, places: Series::beside(course, patience), is_of_a_copy }
+        let places = Series::beside(course, patience);
+        Self { home: manifest.clone(), manifest, places, is_of_a_copy, followed: 0 }
     }
 
     /// As [`Self::catch_up`], at the places of a job's `trail`. It adds those to which links now lead.
@@ -342,11 +345,21 @@ impl Takedowns {
         corpus: &Location,
     ) -> Result<Option<Self>> {
         let Some(mut takedowns) = Self::to_follow(place, whole)? else { return Ok(None) };
+        takedowns.followed = takedowns.count_on_others(whole);
         if let Err(error) = note_all(&takedowns.all(), whole, &takedowns.home) {
             logging::warning(&format!("each launch will search the manifest for its takedowns: {error:#}"));
         }
         takedowns.mark_new_bytes(whole, former.filter(|it| it.digest() != whole.digest()), corpus)?;
         takedowns.demand_their_manifests(whole).map(|()| Some(takedowns))
+    }
+
+    /// Whether [`Self::follow_into`] began with all that this `whole` manifest now has to follow.
+    pub fn have_all_followed_into(&mut self, whole: &Manifest) -> bool {
+        self.catch_up().is_ok() && self.count_on_others(whole) == self.followed
+    }
+
+    fn count_on_others(&self, whole: &Manifest) -> usize {
+        self.all().iter().filter(|it| it.made_on() != whole.digest()).count()
     }
 
     fn down_in(&self, whole: &Manifest) -> Result<SampleSet, CorpusError> {
