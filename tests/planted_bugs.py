@@ -346,7 +346,11 @@ BUGS = TAKEDOWN_BUGS | {
         ("master/src/motions.rs", "&& !self.director.all_still_ask()", "&& false"),
     ],
     "count silence while no majority is heard": [
-        (EVICTION, "has_quorum) && has_quorum && !may_have_lapsed {", "has_quorum) | may_have_lapsed || true {"),
+        (
+            EVICTION,
+            "has_quorum) && has_quorum && !may_have_lapsed {",
+            "has_quorum) | may_have_lapsed || true {",
+        ),
     ],
     "evict a member that is left out though it is heard": [
         (

@@ -1,5 +1,6 @@
 """Datasets that outlive the process group among which they divide their samples."""
 
+import copy
 from functools import partial
 from itertools import chain, islice
 from unittest.mock import patch
@@ -81,7 +82,7 @@ def test_a_save_takes_no_count_from_before_a_restart(up, tmp_path):
     run_group(tmp_path, partial(save_before_and_after_a_restart, tmp_path), [up(1).socket("w0")] * 2)
 
 
-def learn_the_ranks_late(folder, keys, load, rank, socket):
+def learn_the_ranks_late(folder, keys, load, batches, rank, socket):
     """No variable names the local ranks, as under `mp.spawn`. Rank 0 gets further than rank 1."""
     leave_group()
     first, second = (EpochLoader(DataLoader(dataset_at(socket), 4)) for _ in range(2))
@@ -89,7 +90,7 @@ def learn_the_ranks_late(folder, keys, load, rank, socket):
     assert len(first) == 12
     first.set_epoch(0)
     trained = []
-    for batch, mark in islice(first.marked(), 5 - 2 * rank):
+    for batch, mark in islice(first.marked(), batches - 2 * rank):
         trained += batch
         first.commit(mark)
     state = first.state_dict()
@@ -100,16 +101,18 @@ def learn_the_ranks_late(folder, keys, load, rank, socket):
     if load.startswith("before the group"):
         second.load_state_dict(state)
         assert second.state_dict() == state
+        second = copy.deepcopy(second) if load.endswith("and copy it") else second
     join(folder, "later", rank, 2)
     for turn in range(2):
-        if turn == rank and not load.startswith("before the group"):
+        if (load, turn) in {("in turn", rank), ("each its own", 0)}:
             second.load_state_dict(state)
         dist.barrier()
     if load.endswith("and save again"):
         second.gather()
         state = from_all_ranks(second.state_dict())[0]
         (second := EpochLoader(DataLoader(dataset_at(socket), 4))).load_state_dict(state)
-    second.set_epoch(second.next_epoch)
+    assert second.next_epoch == 0
+    second.set_epoch(0)
     for batch, mark in second.marked():
         trained += batch
         second.commit(mark)
@@ -117,12 +120,20 @@ def learn_the_ranks_late(folder, keys, load, rank, socket):
 
 
 @pytest.mark.parametrize(
-    "load", ["in turn", "each its own", "before the group", "before the group, and save again"]
+    ("load", "batches"),
+    [
+        ("in turn", 5),
+        ("each its own", 5),
+        ("each its own", 12),
+        ("before the group", 5),
+        ("before the group, and save again", 5),
+        ("before the group, and copy it", 12),
+    ],
 )
-def test_a_loader_from_before_the_process_group_takes_its_rank_from_that(up, tmp_path, load):
+def test_a_loader_from_before_the_process_group_takes_its_rank_from_that(up, tmp_path, load, batches):
     keys = sorted(write_corpus(tmp_path / "even", 96, 200))
     socket = up(1, corpus=tmp_path / "even").socket("w0")
-    run_group(tmp_path, partial(learn_the_ranks_late, tmp_path, keys, load), [socket] * 2)
+    run_group(tmp_path, partial(learn_the_ranks_late, tmp_path, keys, load, batches), [socket] * 2)
 
 
 def training_calls(socket):

@@ -10,4 +10,6 @@
 
 **Tried first.** Loading such a state learnt the ranks, which is a collective call. A second tester hung it with ranks that load in turn, or of whose states only some have positions. And a state that was loaded before the group, and saved before the first pass, still had one rank's position.
 
+A third tester found two holes in keeping the state. A rank that had finished its epoch named the next one, while the others stayed, and they hung: it now learns their epoch through the store, under the name that its own state gives it. And a pickled copy began at rank 0's position, which skipped the rest of a last epoch: it now begins at the earliest.
+
 **Test.** `test_a_loader_from_before_the_process_group_takes_its_rank_from_that`.

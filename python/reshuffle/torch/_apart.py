@@ -45,6 +45,14 @@ def settled(saved: Saved, dataset: Dataset[Any], rank: str, *, were_level: bool)
     return saved
 
 
+def for_any_rank(saved: Saved, dataset: Dataset[Any]) -> Saved:
+    """A state of the epoch in which all ranks go on, for a loader that does not yet know which rank it is."""
+    if len(positions := saved.by_rank()) == 1:
+        ((rank, own),) = positions.items()
+        saved = saved.with_ranks(_exchange(dataset, rank, own, waits=not own.is_mid_epoch) or positions)
+    return replace(saved, ranks=None)
+
+
 def _has_same_batches(saved: Saved, dataset: Dataset[Any]) -> bool:
     """Whether a batch sampler gives each rank the samples that it had. The dataset checks other loaders."""
     positions, ranks = saved.by_rank(), dataset._ranks
@@ -63,7 +71,7 @@ def _exchange(dataset: Dataset[Any], rank: str, own: Position | None, *, waits: 
 
     Loading is no collective call, so they meet in the process group's store.
     """
-    if not (dataset._ranks.by_worker and has_process_group()):
+    if not ((dataset._ranks.by_worker or dataset._guesses_rank()) and has_process_group()):
         return {}
     with suppress(RuntimeError, Timeout):
         store, everyone = group_store(key_prefix("loads", dataset._group)), dataset._group or dist.group.WORLD
