@@ -6,11 +6,12 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from cluster import GaveUp, output_of, wait_until, write_corpus
+from cluster import output_of, wait_until, write_corpus
 from open_bugs import bug_shows
 from recipes import command, refusal
 from test_indexing_in_place import Listing, Samples, TakeDown, Up
@@ -166,9 +167,19 @@ def test_a_job_goes_on_once_a_place_that_never_had_its_manifest_is_deleted(
     job.epoch(1)
     link.point_at(other)
     job.epoch(2)
+    job.kill("m0")
     shutil.rmtree(tmp_path / "copy")
-    with bug_shows(GaveUp):
-        job.epoch(3)
+    job.restart("m0")
+    with ThreadPoolExecutor() as pool:
+        later = pool.submit(job.epoch, 3)
+        wait_until(
+            lambda: later.done() or "is not there" in job.command("status"), "it goes on or says why not"
+        )
+        has_gone_on = later.done()
+        link.point_at(path)
+    later.result()
+    with bug_shows():
+        assert has_gone_on
 
 
 @of_a_folder
