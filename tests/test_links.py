@@ -173,7 +173,7 @@ def test_a_job_goes_on_once_a_place_that_never_had_its_manifest_is_deleted(
     with ThreadPoolExecutor() as pool:
         later = pool.submit(job.epoch, 3)
         wait_until(
-            lambda: later.done() or "is not there" in job.command("status"), "it goes on or says why not"
+            lambda: later.done() or "no epoch begins" in job.command("status"), "it goes on or says why not"
         )
         has_gone_on = later.done()
         link.point_at(path)
