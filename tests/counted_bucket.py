@@ -53,6 +53,8 @@ class Counts:
         self.lock, self.requests, self.bytes, self.waiting, self.most_waiting = threading.Lock(), 0, 0, 0, 0
         self.delay, self.answer = lambda _request, _bytes: 0, lambda _request: None
         self.pace = lambda _request: None
+        # The bytes of the requests of probes. Each lists a few keys and reads one byte.
+        self.probes = []
 
     def __call__(self, request):
         if answer := self.answer(request):
@@ -62,6 +64,8 @@ class Counts:
         with self.lock:
             self.requests, self.bytes, self.waiting = self.requests + 1, self.bytes + asked, self.waiting + 1
             self.most_waiting = max(self.most_waiting, self.waiting)
+            if (first, last) == (0, 0) or "max-keys=" in request.path:
+                self.probes.append(asked)
         time.sleep(self.delay(request, asked) if asked else 0)
         with self.lock:
             self.waiting -= 1
@@ -70,7 +74,7 @@ class Counts:
         return None
 
     def clear(self):
-        self.requests = self.bytes = 0
+        self.requests, self.bytes, self.probes = 0, 0, []
 
 
 @contextlib.contextmanager

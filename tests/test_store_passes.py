@@ -67,8 +67,7 @@ class Job:
 
     def launch(self, *flags, slices=4.9, hosts=HOSTS):
         """Each machine's key to the store is its name."""
-        # Under `auto` each machine first lists the store and reads one byte, however large the corpus.
-        self.machines, self.probes = [], 2 * len(hosts) if "auto" in flags else 0
+        self.machines, self.makes_probes = [], "auto" in flags
         for rank, host in enumerate(hosts):
             if not (disk := self.site.folder / host).exists():
                 self.mount(disk, slices * self.slice_bytes)
@@ -93,7 +92,8 @@ class Job:
 
     def assert_read_once(self, shares_more=0):
         assert self.store.bytes <= (1.05 + shares_more / len(HOSTS)) * self.bytes
-        assert self.store.requests - self.probes <= 0.3 * (1 + shares_more / len(HOSTS)) * self.bytes / 1e6
+        requests = self.store.requests - len(self.store.probes) * self.makes_probes
+        assert requests <= 0.3 * (1 + shares_more / len(HOSTS)) * self.bytes / 1e6
 
 
 @pytest.fixture
@@ -144,7 +144,7 @@ def test_machines_that_did_not_index_a_job_read_nothing_when_it_resumes(job, sen
     had_senders = f"{HOSTS}x" if senders == "auto" else "a"
     assert ["sender" in it.nodes() for it in job.machines] == [host in had_senders for host in hosts]
     # The slice of a machine that was replaced is gone.
-    assert job.store.bytes <= (0.3 * job.bytes if "x" in hosts else len(hosts))
+    assert job.store.bytes <= (0.3 * job.bytes if "x" in hosts else sum(job.store.probes))
 
 
 @pytest.mark.parametrize("has_a_manifest", [False, True])

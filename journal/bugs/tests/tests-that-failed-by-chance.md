@@ -27,6 +27,8 @@ We guessed wrong twice, for want of the master's log. The first guess was that t
 
 **`a_stripe_is_downloaded_by_its_holder_and_again_once_it_is_damaged`** found no damaged sample in 3 of 16 runs, all at one moment on a busy disk, and then passed over 60. We did not see the cause itself. A holder that its disk holds up for 10 s rightly counts as lost, and its stripe is then read elsewhere; with the disk frozen twice for 12 s, 4 of 12 runs failed, though at other lines. So the tests of sharing now keep their files in memory. The test also emptied the stripe as it damaged it, and now writes one byte.
 
+**`test_machines_that_did_not_index_a_job_read_nothing_when_it_resumes`** allowed one byte for each machine's probe, and once saw two. The logs say that no probe had been answered in time, and such a probe is now repeated. The store counts the probes, and the test allows no other byte. How many there are is no longer checked.
+
 **All tests of a pytest worker shared one cache.** A test that passes gives its `tmp_path` up, so the next may get the same path, and found its manifests. Each now has its own.
 
 ## Not explained
