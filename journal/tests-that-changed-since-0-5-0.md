@@ -37,7 +37,7 @@ A developer who had written none of these changes read each one. They are all si
 | `test_a_launch_begins_again_on_a_full_btrfs` | It must pass, within the rig's 120 s and not 25. | As strict on the hang. It now checks the bytes too. |
 | Two tests of `test_changed_job_identity.py`; a replacement in `test_store_passes.py`; the head's unit tests | A new head fetches the manifest, and a replacement takes the vacant share. | By the new rules, with the same limits on bytes. A unit test keeps the head that can get no manifest. |
 | `test_a_move_leaves_no_takedown_where_a_link_led_before_a_copy` | Another name for the link's target is no longer refused. | As strict: a new test demands that such a job heeds the takedowns. |
-| `test_a_loader_from_before_the_process_group_…` | A state that was loaded before the group must resume exactly, where it had to be refused. | Stricter. |
+| `test_a_loader_from_before_the_process_group_…` | A state that was loaded before the group must resume exactly, where it had to be refused. | Stricter. Ranks with their own states had come to load them at once, and in mid-epoch do so in turn again. A rank at its epoch's end waits for the others as it loads, so that case cannot. |
 | `test_it_takes_no_lock_and_changes_no_file_of_a_job` | Its set-up looks for the fetched manifest, since downloads have no lock file. | The same: it locks and compares every file. |
 | `test_refill.py`, `test_lying_head.py`, the device with bad sectors, one planted bug | A new parameter, a moved field, a moved line. | The same. |
 

@@ -94,7 +94,7 @@ def learn_the_ranks_late(folder, keys, load, batches, rank, socket):
         trained += batch
         first.commit(mark)
     state = first.state_dict()
-    if load != "each its own":
+    if not load.startswith("each its own"):
         first.gather()
         state = from_all_ranks(first.state_dict())[0]
     leave_group()
@@ -104,7 +104,7 @@ def learn_the_ranks_late(folder, keys, load, batches, rank, socket):
         second = copy.deepcopy(second) if load.endswith("and copy it") else second
     join(folder, "later", rank, 2)
     for turn in range(2):
-        if (load, turn) in {("in turn", rank), ("each its own", 0)}:
+        if (load, turn) in {("in turn", rank), ("each its own", rank), ("each its own, at once", 0)}:
             second.load_state_dict(state)
         dist.barrier()
     if load.endswith("and save again"):
@@ -124,7 +124,7 @@ def learn_the_ranks_late(folder, keys, load, batches, rank, socket):
     [
         ("in turn", 5),
         ("each its own", 5),
-        ("each its own", 12),
+        ("each its own, at once", 12),
         ("before the group", 5),
         ("before the group, and save again", 5),
         ("before the group, and copy it", 12),
