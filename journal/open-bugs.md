@@ -55,6 +55,8 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `a_read_that_has_waited_for_its_round_is_left_to_the_stream` | Five workers each fetched the first sample of the last round, for which a `Locate` was waiting, as they turned to that round. It was traced no further. |
 | `a_slow_port_does_not_have_other_workers_fetch_their_next_round` | A worker cannot tell a stream that waits for a slow port from one that waits for its own trainers, which would never end. So a read is fetched once the stream has stood still for 1.5 s. No fix was tried. |
 | `repeats_are_not_fetched_from_senders_while_the_master_is_down` | Only a master can begin the exchange of repeats. Without one, [trainers either wait or are served by the senders](bugs/transports/repeats-were-fetched-though-the-master-was-back.md#what-is-left). |
+| `a_pass_in_file_order_does_not_wait_for_a_sender_that_is_slow_to_plan` | The sender kept its segments through over 2 s of planning, and lost only 7% of its weight at a time. No fix was tried. |
+| `a_fetch_that_waits_in_a_busy_senders_queue_is_not_made_twice` | A worker that picks its own senders cannot tell one that is slow from one that has many others' fetches and the stream to send at its share of the cap. No fix was tried. |
 | `test_scattered_samples_are_read_in_ranges_with_no_room_for_mirrors` | Workers fetch those samples by id, and [only mirrors turn that into ranges](the-store-in-a-whole-life.md#what-is-left). |
 | `test_a_small_job_that_loses_a_machine_in_its_first_epoch_takes_a_tenth_of_a_slice` | A sample that stays with its owner for two epochs has [no other copy](a-lost-machines-only-copies.md) unless an earlier slice holds it. |
 | `test_a_late_change_sends_no_sample_again_that_a_peer_holds` | A sample's keeper is [found by the present mixes](mixes.md#what-is-left). No fix was tried. |

@@ -79,6 +79,20 @@ fn repeats_are_not_fetched_from_senders_while_the_master_is_down() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_pass_in_file_order_does_not_wait_for_a_sender_that_is_slow_to_plan() {
+    let job = 30_072_300_106;
+    assert_eq!(reshuffle_sim::breach_in_other_courses(job, job..job + 200), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_fetch_that_waits_in_a_busy_senders_queue_is_not_made_twice() {
+    let job = 1_321_300_063;
+    assert_eq!(reshuffle_sim::breach_in_other_courses(job, job..job + 200), None);
+}
+
+#[test]
 fn a_fetch_that_waits_for_the_link_at_a_release_counts_towards_that_release() {
     let breach = |job| reshuffle_sim::run(job).err();
     assert_eq!([627_062_700_080, 627_062_700_212, 627_062_700_258].map(breach), [None, None, None]);
