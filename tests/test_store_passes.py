@@ -67,8 +67,7 @@ class Job:
 
     def launch(self, *flags, slices=4.9, hosts=HOSTS):
         """Each machine's key to the store is its name."""
-        # Under `auto` each machine first lists the store and reads one byte, however large the corpus.
-        self.machines, self.probes = [], 2 * len(hosts) if "auto" in flags else 0
+        self.machines, self.makes_probes = [], "auto" in flags
         for rank, host in enumerate(hosts):
             if not (disk := self.site.folder / host).exists():
                 self.mount(disk, slices * self.slice_bytes)
@@ -93,7 +92,8 @@ class Job:
 
     def assert_read_once(self, shares_more=0):
         assert self.store.bytes <= (1.05 + shares_more / len(HOSTS)) * self.bytes
-        assert self.store.requests - self.probes <= 0.3 * (1 + shares_more / len(HOSTS)) * self.bytes / 1e6
+        requests = self.store.requests - len(self.store.probes) * self.makes_probes
+        assert requests <= 0.3 * (1 + shares_more / len(HOSTS)) * self.bytes / 1e6
 
 
 @pytest.fixture
@@ -123,7 +123,6 @@ def test_so_does_a_lone_sender_with_a_manifest(job):
     job.assert_read_once()
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize("ending", [*(it for it in SHARD_OF if it != "tar"), "mds"])
 def test_a_pass_in_file_order_reads_shards_of_every_format_once(job, ending):
     job.use_shards(ending)
@@ -145,7 +144,7 @@ def test_machines_that_did_not_index_a_job_read_nothing_when_it_resumes(job, sen
     had_senders = f"{HOSTS}x" if senders == "auto" else "a"
     assert ["sender" in it.nodes() for it in job.machines] == [host in had_senders for host in hosts]
     # The slice of a machine that was replaced is gone.
-    assert job.store.bytes <= (0.3 * job.bytes if "x" in hosts else len(hosts))
+    assert job.store.bytes <= (0.3 * job.bytes if "x" in hosts else sum(job.store.probes))
 
 
 @pytest.mark.parametrize("has_a_manifest", [False, True])
@@ -407,7 +406,6 @@ def test_a_coded_job_reads_very_uneven_shards_once(job, has_a_manifest):
     assert not any(GOES_BACK in machine.log.read_text() for machine in job.machines)
 
 
-@pytest.mark.slow
 def test_a_lost_sender_of_one_large_file_adds_only_its_share(job):
     job.use_shards("tar", [300])
     job.launch("--senders", 4, *RELAY, slices=5.5)
@@ -417,7 +415,6 @@ def test_a_lost_sender_of_one_large_file_adds_only_its_share(job):
     job.assert_read_once(shares_more=1)
 
 
-@pytest.mark.slow
 def test_a_relaunch_whose_head_is_new_reads_only_the_lost_share_again(job):
     for epoch, hosts in enumerate([HOSTS, "xbcd"]):
         job.launch("--job", "j", "--senders", "auto", hosts=hosts)
