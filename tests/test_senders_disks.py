@@ -73,7 +73,7 @@ def test_mirrors_leave_room_for_a_checkpoint_under_a_quota(stored, tmp_path, tra
         try:
             train([machine], 0, stored.samples)
             assert list(home.rglob("*.mirror"))
-            with (home / "checkpoint").open("wb") as checkpoint:
+            with bug_shows(OSError, saying="quota"), (home / "checkpoint").open("wb") as checkpoint:
                 checkpoint.write(os.urandom(2_000_000))
                 os.fsync(checkpoint)
         finally:

@@ -12,3 +12,7 @@ A mirror that meets a quota frees a tenth too, and what the worker may yet need.
 A quota that the mirrors never reach stays unseen, so a worker or a checkpoint that then uses up the rest deletes none.
 
 **Tests.** `test_mirrors_give_way_to_the_manifest_of_a_first_launch` and `test_mirrors_leave_room_for_a_checkpoint_under_a_quota`, in `tests/test_senders_disks.py`.
+
+## Still open
+
+Under `peers`, mirrors are still being made once trainers have begun. For a moment they fill the quota, before the sender learns of it and gives a tenth back. A checkpoint that was written then failed in 2 of 26 runs. Its two cases are expected failures, and no fix was tried. With relays the quota is reached before the first release, and none of 26 failed.
