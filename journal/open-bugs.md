@@ -1,6 +1,6 @@
 # Open bugs
 
-[The known issues](../docs/known-issues.md) say when each strikes. A script in [tests/bugs](../tests/bugs) gives its own cause in its first lines.
+[The known issues](../README.md#known-issues) say when each strikes. A script in [tests/bugs](../tests/bugs) gives its own cause in its first lines.
 This page leads from the other tests in [the list](../tests/bugs/open.txt) to theirs. Losses and wrong answers are in [the table of limits](the-limits-and-their-proofs.md) too.
 
 | test | cause |

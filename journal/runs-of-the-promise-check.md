@@ -117,7 +117,7 @@ the cut. A fresh answer would not have been safe either, since it does not keep 
 
 **The exit at c96f0d6** (seed 850912) was that of a wiped master, which restarted while its disk was too full for a folder. [It is fixed](bugs/masters/no-room-for-a-masters-folder.md).
 
-**D28** is the [known issue](../docs/known-issues.md) of a lost worker with no etcd. It is still open at 43036d6 (seed 930001) and 54112db (seed 940005): the four that restarted could not vouch for the time before, so the master had no quorum to evict with. The advice of `status` worked.
+**D28** is the [known issue](../README.md#known-issues) of a lost worker with no etcd. It is still open at 43036d6 (seed 930001) and 54112db (seed 940005): the four that restarted could not vouch for the time before, so the master had no quorum to evict with. The advice of `status` worked.
 So was the larger default budget of a heavy tail (D40), since [undone](bugs/forecasts/heavy-tails-over-half.md), which the check's sizes seldom have. The check excused that from 42c6b40 until 8f2cb43, and so in the runs at c96f0d6.
 
 **The launch at 4f03f2e** (seed 910357) was elastic, and lost one machine of four after they had met and before the launch had taken effect. The others gave up, where they should have gone on. d5b0202 fixes that.
@@ -131,7 +131,7 @@ of its members were elsewhere. The check now gives the flag there. The other nee
 because Lightning puts SIGTERM off and torchrun takes 30 s to kill it. Twice it expected torchrun to end after losing its store, which that does not do with no `run` around it either.
 
 **The wait at 4837325** (seed 920064) was of a launch that had three of the four machines of the one before. The fourth woke with one of its masters, which could never go on. The new launch waited for it all the same,
-and gave up at `--launch-timeout`. It asks whether half of the members have come only if the earlier masters are silent. This is still open, as a [known issue](../docs/known-issues.md).
+and gave up at `--launch-timeout`. It asks whether half of the members have come only if the earlier masters are silent. This is still open, as a [known issue](../README.md#known-issues).
 43036d6 and 0b4fb7c had a fix, which [0b8cd0b undid](bugs/launches/a-leftover-held-a-launch-up.md), because it could give one epoch two memberships. At 54112db the same case, by hand, gave up again,
 once with the freeze and once without. It went through when the machine stayed frozen.
 
@@ -202,7 +202,7 @@ Fifteen more cuts did not repeat it. Freezing the store's process before a save 
 | 1440021, 1440027, 1440032 | After `corpus drop` and a power cut, workers served the last release for half a second before the new master overruled it. Early trainers read dropped samples and went on, and late ones waited for ever. A script that asked on one worker only showed the wait but not the race, and so passed for the design | fixed by a6e0fda4. The rule on resumes was written afterwards, and fires on all three records |
 | 1440023 | A master of a mixture, restarted with `--readers` but no `--source` or `--repeat`, exited with 2 | fixed by 957640a2 |
 | 1440036 | With 10 readers and 4 rounds, a stretch of steps was 8.1 samples off a source's share, where the guide said about two | not fixed. 416e9fdc narrowed the promise, and the rule follows it |
-| 1440044, 1440045 | After a drop, every worker restarted under trainers that went on, and then one machine's trainers restarted. They waited for the epoch to be redone, and the others for the next | open at 291882ee, as a [known issue](../docs/known-issues.md) |
+| 1440044, 1440045 | After a drop, every worker restarted under trainers that went on, and then one machine's trainers restarted. They waited for the epoch to be redone, and the others for the next | open at 291882ee, as a [known issue](../README.md#known-issues) |
 
 Seed 1440041 tried `no_corpus` with a mixture after that fix, nine times. Its one report was the check's own mistake: **by_weight** allowed for a source's holes, but not for rounding its weight to whole steps.
 
@@ -230,7 +230,7 @@ The weights' rule knew only one corpus, read once an epoch by ranks in step. So 
 | hand | A source named like a top folder of `--corpus` gave 50 keys two samples each | refused since e6437e22 |
 | seeds 1500301, 1500033 | The same wait in an early start: a fetch of the dropped sample stayed in front of good ones, also after all trainers had restarted | fixed by 2f02fe97 to 56883aa7 |
 | seed 1501021 | A launch that named the job, on a new head and after a dropped file was deleted, turned every worker away. The manifest was untouched, and the earlier head worked | fixed: renaming the job's folder had deleted the launch's copy of the manifest, so the master indexed afresh |
-| seeds 1500102, 1501004, 1501016 | Between peers, a new seed cost 0.05 and 0.34 passes at a spare of 0.3, and another order 0.10 at a spare of 0. By hand at 0.3 it was 0.02, 0.17 and 0.25 after a fifth, three fifths and all of the last epoch, and 0 at a spare of 1 or 2 | a [known issue](../docs/known-issues.md) |
+| seeds 1500102, 1501004, 1501016 | Between peers, a new seed cost 0.05 and 0.34 passes at a spare of 0.3, and another order 0.10 at a spare of 0. By hand at 0.3 it was 0.02, 0.17 and 0.25 after a fifth, three fifths and all of the last epoch, and 0 at a spare of 1 or 2 | a [known issue](../README.md#known-issues) |
 
 **Not the product's.** In seed 1501003 a DataLoader with a `batch_size` saved between two steps, and was rightly refused on other machines. The check now makes such batches whole steps.
 PyTorch's `DistNetworkError`, for its lost store, came up through `Stream` whenever rank 0 was killed first. **known_errors** now accepts that one error, and only after a fault of the same round that ends or cuts off ranks.

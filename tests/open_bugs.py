@@ -1,7 +1,7 @@
-"""The list of open bugs, tests/bugs/open.txt, and docs/known-issues.md, which names them.
+"""The list of open bugs, tests/bugs/open.txt, and the README's known issues, which name them.
 
 python tests/open_bugs.py ENTRY ...    # strikes fixed bugs from both
-python tests/open_bugs.py              # strikes from that page whatever the list does not name
+python tests/open_bugs.py              # strikes from the README whatever the list does not name
 """
 
 import re
@@ -16,7 +16,7 @@ from cluster import RigError
 
 ROOT = Path(__file__).absolute().parents[1]
 LIST = ROOT / "tests/bugs/open.txt"
-PAGE = ROOT / "docs/known-issues.md"
+PAGE = ROOT / "README.md"
 
 ISSUE = re.compile(r"^(- .*) <sub>(.*)</sub>\n", re.MULTILINE)
 

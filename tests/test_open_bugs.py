@@ -1,4 +1,4 @@
-"""Each open bug still shows, and docs/known-issues.md tells of it. See tests/bugs/README.md."""
+"""Each open bug still shows, and the README tells of it. See tests/bugs/README.md."""
 
 import os
 import re
@@ -117,7 +117,7 @@ def test_each_proven_limit_has_a_listed_test_that_shows_it_and_a_passing_one_of_
 
 
 def test_the_known_issues_tell_of_every_open_bug_and_of_no_other():
-    page = open_bugs.PAGE.read_text()
+    page = open_bugs.PAGE.read_text().partition("<details>")[2]
     issues = open_bugs.ISSUE.findall(page)
     assert len(issues) == len(re.findall(r"^- ", page, re.MULTILINE)), "a known issue names no test"
     assert len(set(issues)) == len(issues)
