@@ -170,6 +170,35 @@ def test_torchruns_agent_runs_on_while_its_ranks_are_paused(site, etcd, tmp_path
     assert "(stopped)" not in agent.read_text()
 
 
+# It has a helper that shows torchrun's variables. With `retitle` it wipes its own, as `setproctitle` does.
+RANK_WITH_A_HELPER = """
+import ctypes, os, pathlib, subprocess, sys, time
+start, end = map(int, pathlib.Path("/proc/self/stat").read_text().rpartition(")")[2].split()[47:49])
+helper = subprocess.Popen(["sleep", "600"])
+if "retitle" in sys.argv:
+    ctypes.memset(start, 0, end - start)
+pathlib.Path("ids").write_text(f"{os.getppid()} {os.getpid()} {helper.pid}")
+print("is ready", flush=True)
+time.sleep(600)
+"""
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize(
+    "start", ["rank.py retitle", "--run-path rank.py", "--start-method fork --run-path rank.py"]
+)
+def test_a_rank_that_does_not_show_torchruns_variables_is_paused_too(site, etcd, tmp_path, start):
+    (tmp_path / "rank.py").write_text(RANK_WITH_A_HELPER)
+    command = [*TORCHRUN, "--standalone", "--local-addr", "127.0.0.1", *start.split()]
+    machine = site.start("a", "--etcd", etcd.url, command=command)
+    machine.await_line("is ready")
+    etcd.process.send_signal(signal.SIGSTOP)
+    machine.await_line("the command is paused")
+    agent, *others = (Path(f"/proc/{pid}/status") for pid in (tmp_path / "ids").read_text().split())
+    wait_until(lambda: all("(stopped)" in it.read_text() for it in others), "the rank is paused")
+    assert "(stopped)" not in agent.read_text()
+
+
 def test_only_a_launch_after_an_unclean_end_waits_for_the_commands_of_the_last(site, corpus, etcd):
     def terminate(machines):
         for machine in machines:
