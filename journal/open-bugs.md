@@ -24,7 +24,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_timers_signal_that_another_process_sends_makes_no_sample_bad`, `test_virtual_ranks_with_no_group_and_no_log_folder_differ_on_unequal_machines` | Python tells a handler [nothing of the sender](bugs/trainers/a-signal-became-a-bad-sample.md#still-open), and torchrun then [tells a rank nothing of its number](bugs/trainers/virtual-local-ranks.md#still-open). |
 | `test_a_rank_prints_no_stack_trace_if_rank_0_destroys_its_group_first` | A destroyed group leaves no note, so [the listener](bugs/trainers/what-the-rules-for-trainers-bred.md) calls a store that has gone. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bugs/trainers/checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
-| `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bugs/launches/torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. |
+| `test_a_machine_that_joins_as_training_ends_holds_up_no_other` | A torchrun that waits for a store [looks like a command that still saves](bugs/launches/a-last-newcomer-held-up-the-end.md). |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bugs/corpus/damaged-shards-lost-samples.md). No fix is possible. |
 | `test_indexing_takes_no_more_memory_for_more_loose_files` | [The list of files is in memory](indexing-in-bounded-memory.md). An attempt saved only a quarter. |
 | `test_an_impersonated_google_login_keeps_to_retry_after` | [Google's library retries by itself](waiting-out-throttling.md#googles-tokens), whatever policy it is given. |

@@ -1,8 +1,8 @@
 """The state that elastic torchrun's agents share, for tests that must not depend on the wall clock.
 
 Torchrun takes an agent for dead once its heartbeat is old by the wall clock, and that agent never beats
-again. If this befalls all of them, as when the machine is paused, they never see a newcomer. So tests let no
-heartbeat expire but that of an agent which they have killed. See
+again. If this befalls all of them, as when the machine is paused, they do not see a newcomer by themselves.
+So tests let no heartbeat expire unless they mean it to. See
 journal/bugs/launches/torchrun-forgets-its-agents.md.
 
     rendezvous.py PORT PID...    calls `expire`, for a store in another network namespace
@@ -42,13 +42,27 @@ def start_together(folder, hosts):
 
 def expire(port, *pids):
     """Makes the heartbeat of the agent among these processes a year older, so that the others drop it."""
+
+    def the_agent(nodes):
+        [node] = [node for node in nodes if node.pid in pids]
+        return [node]
+
+    _backdate(port, the_agent)
+
+
+def expire_all(port):
+    """Leaves the heartbeats as a suspension of the whole job does."""
+    _backdate(port, list)
+
+
+def _backdate(port, choose):
     backend = _connect(port, PATIENCE_S)
 
     def backdate():
         pickled, token = backend.get_state()
         state = pickle.loads(pickled)
-        [node] = [node for node in state.last_heartbeats if node.pid in pids]
-        state.last_heartbeats[node] -= timedelta(days=365)
+        for node in choose(state.last_heartbeats):
+            state.last_heartbeats[node] -= timedelta(days=365)
         *_, is_set = backend.set_state(pickle.dumps(state), token)
         return is_set
 

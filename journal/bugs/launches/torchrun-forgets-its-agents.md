@@ -17,10 +17,25 @@ It needs nothing of ours. With `sleep` as the command, two agents never took in 
 assertions and time limits are as they were. When a test of the examples fails, it now prints the job's status, the rendezvous's state and every process's stacks.
 
 `run` does not raise the setting for users, since a restart after a lost machine waits for that heartbeat to expire, and any value is too short for some pause. The fault costs time and no samples.
-[The guide](../../../docs/resuming.md) says how it shows and what to pass.
 
-**Still open.** Bare torchrun trains on without the newcomer. `run` makes it a member before torchrun has taken it in, so the ranks wait for it from their next epoch.
-`test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` in `tests/test_launch.py` shows that with `SIGSTOP`, and passes without the pause.
+**Under `run` it was worse.** Bare torchrun trains on without the newcomer. `run` makes it a member before torchrun has taken it in, so the ranks waited for it from their next epoch.
+
+**Fix of that.** Each machine's first rank has a thread that asks its worker every 5 s whether the job has more members than the process group has machines. Only then does it read torchrun's state.
+If that has a round which is not the rank's own, the rank's agent was forgotten, since an agent leaves its round only after it has ended its ranks. The thread then puts an entry on the wait list for 3 s.
+All agents watch that list, forgotten or not, so they restart their ranks and join the newcomer, and no restart is counted.
+
+| option | verdict |
+|---|---|
+| Make a machine a member only once trainers name it | Not built. The others would train on, but the newcomer would never be taken in. After its `join_timeout` it would close the rendezvous, and the next restart would end the job. |
+| Look only while ranks wait in `set_epoch` | Not built. An epoch can outlast that `join_timeout`, of 10 minutes. |
+| Ask whenever a member has no ranks | Not built. Ranks would restart over and over while the newcomer imports PyTorch. |
+| Look only for a round that is incomplete | With a `MIN` of 1 the newcomer completes its round alone. So the rank also compares the round's `MASTER_PORT` with its own. |
+| Give the entry the newcomer's heartbeat, as after a loss | Written first. Ranks restart for as long as the entry lasts, which is five minutes under the `keep_alive_max_attempt` that the guide advised. |
+
+The entry that ranks add after a loss had the same flaw: it took the oldest heartbeat, which after a suspension has expired. It now lasts at least 3 s. That case was only read, and not run.
+
+`tests/test_launch_newcomers.py` shows the fix with backdated heartbeats, in an epoch that never ends. `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` shows it with `SIGSTOP`, and is slow, since it goes by the clock.
+The thread needs a dataset of `reshuffle.torch`, and the c10d rendezvous.
 
 **Tried: killing the ranks when the newcomer arrives,** so that the agents meet anew. A copy of that test did it in `run`'s place. With `--max-restarts 3` the newcomer was taken in. With torchrun's default of none it was not, since killed ranks then end the job.
 Killed ranks also save nothing, and ranks that answer SIGTERM by exiting with 0 would pass for finished. That risks a loss to cure a wait, so `run` does not do it.

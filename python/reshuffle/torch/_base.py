@@ -16,6 +16,7 @@ from reshuffle._worker import socket_path
 from reshuffle.torch._bad_samples import BadSamples, attempt_each
 from reshuffle.torch._group import KnownGroup, has_process_group
 from reshuffle.torch._losses import note_earlier_losses, note_workers
+from reshuffle.torch._newcomers import watch_for_newcomers
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import EarlyRank, Replica
 from reshuffle.torch._waits import wait_for
@@ -54,6 +55,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
         self._needs_group = local is None
         self._known_group: KnownGroup | None = None
+        watch_for_newcomers(self._socket)
 
     def _worker(self) -> Worker:
         worker = Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)

@@ -11,11 +11,14 @@ import pickle
 import time
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import timedelta
+from datetime import datetime, timedelta, timezone
+from typing import Any
 
 # `reshuffle run` sets it for an elastic torchrun whose rendezvous is in a c10d store.
 VARIABLE = "RESHUFFLE_TORCH_RENDEZVOUS"
 ASK_EVERY_S = 5.0
+# An agent looks at the wait list about once a second.
+ENTRY_LASTS_AT_LEAST = timedelta(seconds=3)
 
 _asked_at = -ASK_EVERY_S
 
@@ -27,6 +30,8 @@ class Rendezvous:
     least_machines: int
     timeout_s: float
     """A torchrun that cannot reach the store for so long gives up."""
+    heartbeat_s: float = 15
+    """torchrun forgets an agent whose last heartbeat is this old by the wall clock."""
 
     @classmethod
     def of_this_rank(cls) -> "Rendezvous | None":
@@ -38,23 +43,46 @@ class Rendezvous:
         global _asked_at
         if os.environ.get("LOCAL_RANK") == "0" and time.monotonic() >= _asked_at + ASK_EVERY_S:
             with suppress(Exception):
-                self._join_the_wait_list()
+                self.join_the_wait_list(only_if_forgotten=False)
             _asked_at = time.monotonic()
 
-    def _join_the_wait_list(self) -> None:
+    def join_the_wait_list(self, *, only_if_forgotten: bool) -> bool:
+        """Returns whether it has added an entry.
+
+        Args:
+            only_if_forgotten: Only if other agents have begun a round without this rank's.
+        """
         from torch._C._distributed_c10d import TCPStore
         from torch.distributed.elastic.rendezvous.c10d_rendezvous_backend import C10dRendezvousBackend
 
         store = TCPStore(self.host, self.port, timeout=timedelta(seconds=ASK_EVERY_S))
         backend = C10dRendezvousBackend(store, os.environ["TORCHELASTIC_RUN_ID"])
         if (found := backend.get_state()) is None:
-            return
+            return False
         # This machine's torchrun unpickles the same bytes every second.
         state, token = pickle.loads(found[0]), found[1]
-        if state.complete and not state.wait_list:
-            # With the oldest heartbeat, the entry does not outlast a lost machine that is still listed.
-            oldest, heartbeat = min(state.last_heartbeats.items(), key=lambda it: it[1])
-            nobody = dataclasses.replace(oldest, local_id=-1)
-            state.wait_list.add(nobody)
-            state.last_heartbeats[nobody] = heartbeat
-            backend.set_state(pickle.dumps(state), token)
+        if not state.participants or not (
+            _is_a_later_round(state, store) if only_if_forgotten else state.complete
+        ):
+            return False
+        oldest, heartbeat = min(state.last_heartbeats.items(), key=lambda it: it[1])
+        # Earlier releases of PyTorch keep these times with no zone.
+        now = datetime.now(timezone.utc).replace(tzinfo=heartbeat.tzinfo)
+        expired = now - timedelta(seconds=self.heartbeat_s)
+        if any(state.last_heartbeats[it] > expired for it in state.wait_list):
+            return False
+        nobody, brief = dataclasses.replace(oldest, local_id=-1), expired + ENTRY_LASTS_AT_LEAST
+        state.wait_list.add(nobody)
+        # The ranks restart for as long as the entry lasts. With the oldest heartbeat, it does not outlast a
+        # lost machine that is still listed, which the next round waits for anyway.
+        state.last_heartbeats[nobody] = brief if only_if_forgotten else max(heartbeat, brief)
+        answer = backend.set_state(pickle.dumps(state), token)
+        return bool(answer and answer[2])
+
+
+def _is_a_later_round(state: Any, store: Any) -> bool:
+    """Whether the round is not this rank's. An agent leaves its own only after it has ended its ranks."""
+    if not state.complete:
+        return True
+    key = f"torch.rendezvous.{os.environ['TORCHELASTIC_RUN_ID']}.{state.round}/MASTER_PORT"
+    return bool(store.check([key]) and store.get(key).decode() != os.environ["MASTER_PORT"])

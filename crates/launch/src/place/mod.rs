@@ -134,6 +134,8 @@ pub struct TorchRendezvous {
     least_machines: usize,
     /// An agent that has no answer from the store for so long gives up.
     pub timeout_s: u64,
+    /// An agent whose last heartbeat is this old is forgotten.
+    heartbeat_s: u64,
 }
 
 /// What launchers tell jobs apart by, in words, where this machine's has it. Jobs that differ in these may still meet
@@ -243,8 +245,9 @@ impl Place {
                 && head.as_ref().is_some_and(|told| without_brackets(&told.value) == *host)
         });
         let with_host = |host| {
-            let timeout_s = rendezvous.read_timeout_s()?;
-            anyhow::Ok(TorchRendezvous { host, port: port_in_use, least_machines: machines.min, timeout_s })
+            let (timeout_s, heartbeat_s) = (rendezvous.read_timeout_s()?, rendezvous.heartbeat_s()?);
+            let (port, least_machines) = (port_in_use, machines.min);
+            anyhow::Ok(TorchRendezvous { host, port, least_machines, timeout_s, heartbeat_s })
         };
         Ok(Self {
             machines,

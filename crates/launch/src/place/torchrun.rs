@@ -15,6 +15,8 @@ use super::{
 pub const DEFAULT_PORTS: [u16; 2] = [29_500, 29_400];
 const DEFAULT_LAST_CALL_S: u64 = 30;
 const DEFAULT_READ_TIMEOUT_S: u64 = 60;
+const DEFAULT_KEEP_ALIVE_S: u64 = 5;
+const DEFAULT_KEEP_ALIVE_ATTEMPTS: u64 = 3;
 pub const SYNTAX: Syntax = Syntax {
     name: "torchrun",
     calls: &["torchrun", "torch.distributed.run", "torch.distributed.launch"],
@@ -97,14 +99,20 @@ impl RendezvousSettings {
     }
 
     pub fn last_call(&self) -> Result<Duration> {
-        self.seconds("last_call_timeout", DEFAULT_LAST_CALL_S).map(Duration::from_secs)
+        self.number("last_call_timeout", DEFAULT_LAST_CALL_S).map(Duration::from_secs)
     }
 
     pub fn read_timeout_s(&self) -> Result<u64> {
-        self.seconds("read_timeout", DEFAULT_READ_TIMEOUT_S)
+        self.number("read_timeout", DEFAULT_READ_TIMEOUT_S)
     }
 
-    fn seconds(&self, key: &str, default: u64) -> Result<u64> {
+    /// How long a heartbeat lasts.
+    pub fn heartbeat_s(&self) -> Result<u64> {
+        let attempts = self.number("keep_alive_max_attempt", DEFAULT_KEEP_ALIVE_ATTEMPTS)?;
+        Ok(self.number("keep_alive_interval", DEFAULT_KEEP_ALIVE_S)?.saturating_mul(attempts))
+    }
+
+    fn number(&self, key: &str, default: u64) -> Result<u64> {
         Ok(Told::parse(self.value(key), format!("torchrun's {key}"))?.map_or(default, |told| told.value))
     }
 
