@@ -94,12 +94,12 @@ def test_a_machine_that_cannot_begin_ends_an_elastic_launch_with_the_cause(site,
     assert_refused_by_all(machines, "core.1234")
 
 
-def lose_one_at_the_start(site, tmp_path, fault):
+def lose_one_at_the_start(site, tmp_path, fault, **options):
     """Returns the other two machines of an elastic launch."""
     soon = {"PET_RDZV_CONF": "last_call_timeout=5"}
 
     def start(host):
-        return site.start(host, "--machines", "2:3", "--machine-rank", "abc".index(host), **soon)
+        return site.start(host, "--machines", "2:3", "--machine-rank", "abc".index(host), **soon, **options)
 
     # It is lost once it has said that it is ready, and the head has indexed before it misses that.
     with hold_the_index(tmp_path) as lock:
@@ -116,6 +116,14 @@ def lose_one_at_the_start(site, tmp_path, fault):
 def test_an_elastic_launch_goes_on_without_a_machine_that_is_lost_as_it_begins(site, corpus, tmp_path, fault):
     others = lose_one_at_the_start(site, tmp_path, fault)
     assert train(others, 0, corpus) == ["w0", "w1"]
+    finish(others)
+
+
+def test_a_launch_that_starts_over_keeps_the_settings_that_came_through_a_pipe(site, corpus, tmp_path):
+    piped = ["bash", "-c", """exec "$@" 9< <(echo "job = 'piped'")""", "bash"]
+    others = lose_one_at_the_start(site, tmp_path, signal.SIGKILL, prefix=piped, RESHUFFLE_CONFIG="/dev/fd/9")
+    train(others, 0, corpus)
+    assert [[path.name for path in machine.dir.iterdir()] for machine in others] == [["piped"]] * 2
     finish(others)
 
 

@@ -318,10 +318,10 @@ impl Launch {
     }
 }
 
-/// Becomes a new `run` with the same line, which frees the folder, the ports and the signals.
+/// Becomes a new `run` with the same settings, which frees the folder, the ports and the signals.
 fn start_over(cause: &str, lost: Option<LaunchId>) -> Result<u8> {
     logging::warning(cause);
     let lost = lost.map(|id| (etcd::LOST_LAUNCH, id.0.to_string()));
-    Err(Command::new(host::program()?).args(env::args_os().skip(1)).envs(lost).exec())
+    Err(Command::new(host::program()?).args(&host::restart_line()[1..]).envs(lost).exec())
         .context("cannot launch again")
 }

@@ -171,11 +171,16 @@ pub fn restart_with(argv: Vec<OsString>) {
     RESTART_LINE.get_or_init(|| argv);
 }
 
+/// The command line with which this process starts anew, from the program's name on.
+pub fn restart_line() -> &'static [OsString] {
+    RESTART_LINE.get_or_init(|| env::args_os().collect())
+}
+
 /// Runs this node anew. It keeps the process id, so whoever supervises it sees no change. Returns only on failure.
 pub fn restart(variables: &[(&str, &Path)]) -> io::Error {
     // An install may have replaced the program's file. The other name would show in `ps`, so it comes second.
     let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
-    let mut args = RESTART_LINE.get_or_init(|| env::args_os().collect()).iter().cloned();
+    let mut args = restart_line().iter().cloned();
     Command::new(program)
         .arg0(args.next().unwrap_or_default())
         .args(args)
