@@ -238,6 +238,18 @@ def test_a_launch_begins_again_on_a_full_btrfs(cleanup, site, tmp_path):
     train(site.launch([disk.name, "b"]), 1, corpus)
 
 
+def test_ranks_on_a_full_disk_hear_of_a_lost_machine(cleanup, site, tmp_path, corpus):
+    disk = new_disk(cleanup, tmp_path, 64, "mkfs.ext4", "-q")
+    places = enumerate([disk.name, "b", "c"])
+    machines = [site.start(host, "--machines", "2:3", "--machine-rank", rank) for rank, host in places]
+    train(machines, 0, corpus)
+    wait_until(lambda: len(list(disk.glob("*/*.losses"))) == 2, "`run` has set room aside")
+    take_every_free_block(disk)
+    machines[2].cut_power()
+    [told] = disk.glob("*/*.sock.losses")
+    wait_until(lambda: '"w2"' in told.read_text(), "the ranks are told")
+
+
 def assert_is_released(cluster, epochs):
     for epoch in epochs:
         workers = [cluster.connect(name) for name in ("w0", "w1", "w2")]

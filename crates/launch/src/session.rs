@@ -79,7 +79,7 @@ pub struct Session<'a> {
     /// Another machine has its place. Its launcher must not join the others again, so its command gets no time to stop.
     is_displaced: bool,
     /// What the command's ranks have been told.
-    published: Arc<Losses>,
+    published: Option<Arc<Losses>>,
     publishing: Option<JoinHandle<Option<Arc<Losses>>>>,
     stalls: Stalls,
     fence: Option<Fence>,
@@ -148,7 +148,7 @@ impl<'a> Session<'a> {
             cause_to_leave: None,
             is_leaving: false,
             is_displaced: false,
-            published: Arc::default(),
+            published: None,
             publishing: None,
             stalls: Stalls::new(launch, start),
             fence: Signals::kept_from_threads(|| Fence::start(launch, start))?,
@@ -392,9 +392,10 @@ impl<'a> Session<'a> {
     /// On a thread, since the machine must be able to leave while its disk hangs.
     fn publish_losses(&mut self) {
         if let Some(Ok(Some(losses))) = self.publishing.take_if(|it| it.is_finished()).map(JoinHandle::join) {
-            self.published = losses;
+            self.published = Some(losses);
         }
-        if self.publishing.is_none() && self.situation.roll.losses != self.published && self.launch.evicts() {
+        let is_due = self.published.as_ref() != Some(&self.situation.roll.losses);
+        if self.publishing.is_none() && is_due && self.launch.evicts() {
             let (launch, losses) = (self.launch.clone(), self.situation.roll.losses.clone());
             let publish = move || launch.folder.publish_losses(&losses).is_ok().then_some(losses);
             self.publishing = Some(Signals::kept_from_threads(|| reshuffle_threads::spawn(publish)));

@@ -5,8 +5,8 @@
 //! ```
 //!
 //! `ID.sock` leads to the worker's socket, and is the command's way there. Each `run` makes its own and removes any
-//! other, so that trainers which an earlier one left behind never reach its worker. Once the launch has lost a machine,
-//! `ID.sock.losses` tells the command's ranks of that.
+//! other, so that trainers which an earlier one left behind never reach its worker. In a launch that evicts,
+//! `ID.sock.losses` tells the command's ranks of lost machines.
 //!
 //! | module | its part |
 //! |---|---|
@@ -40,6 +40,7 @@ use reshuffle_program::{host, job_corpus::JobManifests, logging};
 use reshuffle_shell::ledger::FileLedger;
 use reshuffle_store::FolderDisk;
 use reshuffle_wire::{access::Role, control::LaunchId, record::JobRecord};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 pub use self::claim::PLACEHOLDER;
 pub use self::clearing::Clearing;
@@ -62,6 +63,7 @@ const MANIFEST: &str = "manifest";
 const WAITED_FOR: &str = "waited-for";
 const LOGS: &str = "logs";
 const LOSSES_EXTENSION: &str = "losses";
+const LOSSES_BLOCK_BYTES: usize = 4096;
 
 pub struct MachineFolder {
     pub path: PathBuf,
@@ -121,10 +123,19 @@ impl MachineFolder {
     }
 
     /// Tells the ranks that wait for an epoch. They make no collective call, and so would not notice by themselves.
+    ///
+    /// The file swaps names with a spare, so that only the first call needs room on the disk.
     pub fn publish_losses(&self, losses: &Losses) -> io::Result<()> {
-        let draft = self.path.join("next").with_extension(LOSSES_EXTENSION);
-        overwrite(&draft, &serde_json::to_vec(losses)?)?;
-        fs::rename(draft, self.socket.with_added_extension(LOSSES_EXTENSION))
+        let spare = self.path.join("next").with_extension(LOSSES_EXTENSION);
+        let current = self.socket.with_added_extension(LOSSES_EXTENSION);
+        let mut text = serde_json::to_vec(losses)?;
+        text.resize(text.len().next_multiple_of(LOSSES_BLOCK_BYTES), b' ');
+        overwrite(&spare, &text)?;
+        if renameat_with(CWD, &spare, CWD, &current, RenameFlags::EXCHANGE).is_err() {
+            fs::rename(&spare, current)?;
+            _ = overwrite(&spare, &text);
+        }
+        Ok(())
     }
 
     fn replace_sockets(&self) -> io::Result<()> {
