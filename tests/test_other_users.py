@@ -3,9 +3,11 @@
 import contextlib
 import os
 import shutil
+import signal
 import socket
 import struct
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -358,6 +360,26 @@ def test_another_users_worker_is_trusted_where_it_was_given_its_place_or_is_name
         monkeypatch.setenv("RESHUFFLE_WORKER_USER", str(OTHER_USER))
         with as_user(trainer):
             connect(link)
+
+
+@pytest.mark.root
+@pytest.mark.usefixtures("corpus")
+def test_a_launchs_trainer_talks_to_nobody_who_has_taken_the_name_of_its_folder(site, tmp_path):
+    tmp_path.chmod(0o777)
+    trainer = "import reshuffle; print('ready', flush=True); input(); reshuffle.connect()"
+    machine = site.start("disk", command=[sys.executable, "-c", trainer])
+    machine.await_line("ready")
+    [ours] = machine.dir.glob("*/*.sock")
+    machine.signal_all(signal.SIGSTOP)  # or `run` might make the folder anew first
+    machine.dir.rename(tmp_path / "away")
+    with other_users_socket(folder_mode=0o777, socket_mode=0o660) as his:
+        ours.parent.mkdir(parents=True)
+        ours.symlink_to(his)
+        give_away(machine.dir, ours.parent, ours)
+        machine.signal_all(signal.SIGCONT)
+        machine.tell("go")
+        machine.exit_code()
+    assert "another user listens there" in machine.log.read_text()
 
 
 def test_a_worker_follows_no_link_named_as_its_lease(tmp_path, precious):

@@ -285,25 +285,31 @@ fn connect_to(path: &Path) -> io::Result<Socket> {
 }
 
 /// Refuses another user's listener if it lets us in otherwise than through a group of ours, which no worker does, or
-/// if he may have taken its name before our worker could. Only the trainer's user can tell that from a real one.
+/// if he may have taken its name before our worker could. Only the trainer's user can tell that from a real one. Once
+/// the worker's user is named, no other passes, since he may have renamed a folder on the way.
 fn check_listener(stream: &Socket, path: &Path) -> io::Result<()> {
     let (ours, theirs) = (geteuid(), socket_peercred(stream)?.uid);
-    let is_named = || env::var(WORKER_USER).is_ok_and(|named| named.parse() == Ok(theirs.as_raw()));
-    if ours == theirs || theirs.is_root() || is_named() {
+    if ours == theirs || theirs.is_root() {
         return Ok(());
     }
     let refusal = |line: String| io::Error::new(ErrorKind::PermissionDenied, line);
+    let way_on = format!("if that is your worker's user, set {WORKER_USER}={}", theirs.as_raw());
+    match env::var(WORKER_USER).ok().filter(|named| !named.is_empty()) {
+        Some(named) if named.parse() == Ok(theirs.as_raw()) => return Ok(()),
+        Some(named) => {
+            return Err(refusal(format!("another user listens there, and not user {named}; {way_on}")));
+        }
+        None => {}
+    }
     let socket = fs::metadata(path)?;
     let is_in_group = getgroups()?.into_iter().chain([getegid()]).any(|group| group.as_raw() == socket.gid());
     if !(ours.is_root() || socket.uid() == theirs.as_raw() && is_in_group) {
         return Err(refusal("another user listens there, and not for a group of yours".into()));
     }
     refuse_taken_name(path).map_err(|cause| match cause.kind() {
-        ErrorKind::PermissionDenied => refusal(format!(
-            "another user listens there, where anybody could ({cause}); if that is your worker's user, set \
-             {WORKER_USER}={}",
-            theirs.as_raw()
-        )),
+        ErrorKind::PermissionDenied => {
+            refusal(format!("another user listens there, where anybody could ({cause}); {way_on}"))
+        }
         _ => cause,
     })
 }
