@@ -16,7 +16,6 @@ import record_elastic
 import rendezvous
 from cluster import PATIENCE_S, TORCHRUN, family, free_port, status_at, wait_until
 from launches import assert_refused_by_all, finish, run_an_epoch, train, write_as_the_first_release
-from open_bugs import bug_shows
 from training_record import assert_each_once
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -368,6 +367,34 @@ def test_the_next_experiment_leaves_the_record_of_a_launch_that_goes_on_without_
 
 
 @pytest.mark.usefixtures("credentials")
+def launch_without_the_last_head(site, corpus, tmp_path, part):
+    """A job has had no credentials. Returns its new head, and its survivor, which has this part of them."""
+    train(first := site.launch("ab"), 3, corpus)
+    finish(first)
+    places = ("c", "all"), ("b", part)
+    return [
+        site.start(host, "--credentials", tmp_path / keys, NNODES=2, NODE_RANK=rank)
+        for rank, (host, keys) in enumerate(places)
+    ]
+
+
+@pytest.mark.usefixtures("credentials")
+def test_a_trusted_survivor_vouches_for_a_record_from_before_the_credentials(site, corpus, tmp_path):
+    machines = launch_without_the_last_head(site, corpus, tmp_path, "all")
+    assert train(machines, 4, corpus) == ["w0", "w1"]
+    finish(machines)
+
+
+@pytest.mark.usefixtures("credentials")
+def test_a_launch_believes_a_mere_workers_unsealed_record_only_at_an_operators_word(site, corpus, tmp_path):
+    machines = launch_without_the_last_head(site, corpus, tmp_path, "worker")
+    machines[0].await_line("keep --force")
+    keep = ["reshuffle", "members", f"127.0.0.1:{site.port}", "keep", "--force"]
+    subprocess.run([*keep, "--credentials", tmp_path / "all"], check=True)
+    assert train(machines, 4, corpus) == ["w0", "w1"]
+    finish(machines)
+
+
 def test_any_machine_with_the_credentials_is_the_master_and_with_none_all_say_so(site, corpus):
     def launch(**parts):
         machines = enumerate(parts.items())
@@ -406,6 +433,7 @@ def test_elastic_torchrun_starts_short_of_machines_and_takes_in_one_that_comes_l
         )
 
 
+@pytest.mark.slow
 def test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended(site, digits, tmp_path):
     torchrun = (
         f"--nnodes 2:3 --max-restarts 3 --rdzv-backend c10d --rdzv-endpoint 127.0.0.1:{free_port()} "
@@ -431,8 +459,7 @@ def test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspen
     machines[2].await_line("this machine is")
     give_up_at = time.monotonic() + 45
     while not has_said(" on w0 w1 w2\n"):
-        with bug_shows():
-            assert time.monotonic() < give_up_at, "no epoch begins with the newcomer"
+        assert time.monotonic() < give_up_at, "no epoch begins with the newcomer"
         time.sleep(0.2)
 
 

@@ -219,6 +219,7 @@ def test_a_machine_whose_disk_is_dead_leaves_where_the_launch_can_do_without_it(
         spares[0].tell(5)
     parts = [machine.answer() for machine in others + spares]
     assert sorted(key for part in parts for key, _ in part["samples"]) == sorted(corpus)
+    assert not [it for it in others[0].status()["events"] if "an operator" in it["text"]]
     finish(others + spares)
 
 

@@ -31,6 +31,6 @@ impl Leavers {
                 _ => {}
             }
         }
-        (!remove.is_empty()).then(|| ToMaster::ChangeMembers { add: Vec::new(), remove, force: false })
+        (!remove.is_empty()).then_some(ToMaster::LetGo(remove))
     }
 }

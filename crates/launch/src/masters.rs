@@ -209,6 +209,12 @@ impl LastLaunch {
         ask_until(&addresses(false), &request, security, ASK_WITHIN, |_| true);
     }
 
+    /// Lets the masters believe records that have no seal, which takes the operator's credentials.
+    pub fn vouch_for_unsealed(&self, security: &Security) {
+        let request = ToMaster::VouchForUnsealed { launch: self.id };
+        ask_until(&self.master_addresses(), &request, security, ASK_WITHIN, |_| true);
+    }
+
     /// Has the launch end itself, which takes the operator's credentials. Says so if its version keeps it from obeying.
     pub fn ask_to_end(&self, security: &Security) -> Option<OtherVersion> {
         self.ask_to_end_if(security, EndWhen::Now)

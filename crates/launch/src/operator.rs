@@ -75,6 +75,7 @@ impl Lookout {
         let (shared, (send, looks)) = (Arc::<Mutex<Situation>>::default(), mpsc::channel());
         let (situation, joining) = (shared.clone(), start.joining.filter(|_| !start.returns));
         let (is_head, claimant) = (start.is_head, Claimant::new(launch, start)?);
+        let voucher = launch.operator_to_vouch(start);
         reshuffle_threads::spawn(move || {
             let (mut pause, mut has_told_of_end, mut is_led) = (FIRST_PAUSE, false, false);
             for turn in 0.. {
@@ -97,6 +98,9 @@ impl Lookout {
                     true => Asker { is_head, ..Asker::default() },
                     false => Asker { joining, has_ended: now.has_ended, is_head, ..record.asker() },
                 };
+                if let Some(security) = voucher.as_ref().filter(|_| !is_led && !now.has_begun) {
+                    record.vouch_for_unsealed(security);
+                }
                 let replies = record.call_until_led(&security, asker);
                 if let Some((claimant, leader)) =
                     claimant.as_ref().zip(replies.iter().filter_map(Reply::report).find(|it| it.leads))
@@ -161,6 +165,16 @@ impl Operator {
             return Some(changed);
         }
         Some(status)
+    }
+}
+
+impl Launch {
+    /// The operator's credentials, if this machine is trusted and knows the job from before its present credentials.
+    /// Otherwise a record with no seal may be made up, by any holder of the workers' key.
+    fn operator_to_vouch(&self, start: &Start) -> Option<Security> {
+        let record = self.folder.job_record().filter(|it| it.payload.spec.id() == start.job.id)?;
+        let sealer = self.args.security.load(&[Role::Master]).ok()?.sealer();
+        self.args.security.load(&[Role::Operator]).ok().filter(|_| !sealer.accepts(record))
     }
 }
 

@@ -128,7 +128,8 @@ impl Stalls {
         // Any other wait for the command's start has a line of its own.
         if !situation.has_begun {
             let was_removed = reports.iter().any(|report| report.was_removed);
-            let line = "an operator has removed this machine from the job; `reshuffle members` can add its worker again";
+            let line = "an operator has removed this machine from the job, or it has left as broken; `reshuffle members` \
+                        can add its worker again";
             return was_removed.then(|| (line.into(), REMOVED_AFTER)).into_iter().collect();
         }
         if reports.is_empty() {

@@ -44,8 +44,15 @@ impl Master {
                     role => self.director.admit_node(now, link, name, incarnation, (role, term_seen), out),
                 }
             }
-            ToMaster::ChangeMembers { add, remove, force } => {
-                self.take_request(now, link, Wish::Change { add, remove, is_forced: force }, out)
+            ToMaster::ChangeMembers { add, remove, force } => self.take_request(
+                now,
+                link,
+                Wish::Change { add, remove, is_forced: force, is_automatic: false },
+                out,
+            ),
+            ToMaster::LetGo(remove) => {
+                let wish = Wish::Change { add: Vec::new(), remove, is_forced: false, is_automatic: true };
+                self.take_request(now, link, wish, out)
             }
             ToMaster::TakeIn { joining, returning } => {
                 self.take_request(now, link, Wish::TakeIn { joining, returning }, out)
@@ -84,6 +91,12 @@ impl Master {
             ToMaster::ExcuseLedgers { launch, masters } => {
                 if self.config.launch == Some(launch) {
                     self.council.excuse_ledgers(masters);
+                }
+                self.director.answer_and_close(now, link, Order::Alive, out)
+            }
+            ToMaster::VouchForUnsealed { launch } => {
+                if self.config.launch == Some(launch) {
+                    self.council.expect_unsealed_records();
                 }
                 self.director.answer_and_close(now, link, Order::Alive, out)
             }

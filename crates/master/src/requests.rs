@@ -46,12 +46,12 @@ impl Request {
             && ![self.follows, Some(self.id)].contains(&roster.last_request)
     }
 
-    /// The roster that it leaves, which names it if it is a change of members.
+    /// The roster that it leaves, which names it if it is an operator's change of members.
     pub fn applied_to(&self, base: &Decisions) -> Option<Roster> {
         let roster = self.wish.applied_to(&base.roster, Some(&base.spec)).ok()?;
         match self.wish {
             _ if self.is_overtaken(&base.roster) => None,
-            Wish::Change { .. } => Some(roster.after(Some(self.id))),
+            Wish::Change { is_automatic: false, .. } => Some(roster.after(Some(self.id))),
             _ => Some(roster),
         }
     }
@@ -69,6 +69,11 @@ impl Master {
     }
 
     pub(crate) fn take_request(&mut self, now: Time, link: LinkId, wish: Wish, out: &mut Outbox) {
+        // A launch names its own members, so all that is left to say is that the workers' folders are true.
+        let is_only_a_word = matches!(&wish, Wish::Change { add, remove, is_forced: true, .. } if add.is_empty() && remove.is_empty());
+        if is_only_a_word && self.council.is_launch_pending() && self.council.believe_unsealed_records() {
+            return self.tell_status(now, link, out);
+        }
         if let Some(line) = self.objection_to_wish(now, &wish) {
             return self.director.answer_and_close(now, link, Order::Refused(line), out);
         }

@@ -10,7 +10,7 @@ use reshuffle_wire::{
 use crate::roster;
 
 pub enum Wish {
-    Change { add: Vec<String>, remove: Vec<String>, is_forced: bool },
+    Change { add: Vec<String>, remove: Vec<String>, is_forced: bool, is_automatic: bool },
     TakeIn { joining: Vec<(String, JoiningId)>, returning: Vec<String> },
     Corpus(Box<(MeantJob, CorpusChange)>),
     Init,

@@ -7,7 +7,7 @@ use reshuffle_master::{MasterConfig, Sealer};
 use reshuffle_node::LinkId;
 use reshuffle_plan::Membership;
 use reshuffle_wire::{
-    control::{BallotNumber, Generation, LinkSettings, Order, Release, RoleInfo, Term, ToMaster},
+    control::{BallotNumber, Generation, LaunchId, LinkSettings, Order, Release, RoleInfo, Term, ToMaster},
     frame::Incarnation,
     record::{JobHolder, JobRecord},
 };
@@ -91,6 +91,40 @@ fn at_an_operators_word_a_blank_master_resumes_from_a_disk_with_no_seal_or_that_
         assert!(!job.leads(0) && job.advice(0).contains("keep --force"));
         assert!(job.confirms(0, change(&[], &[], true)));
         assert_eq!((job.status(0).epoch, job.members(0).len()), (is_released.then_some(3), 2));
+    }
+}
+
+const LAUNCH: LaunchId = LaunchId(7);
+
+/// The job has released epoch 0 under the first credentials, and is launched with the second.
+fn launched_anew(before: &[u8], now: &[u8]) -> Job {
+    let mut job = Job::new(MasterConfig { sealer: Sealer::new(before), ..named(1) }, 1).begun();
+    job.stop_master(0);
+    (job.config.sealer, job.config.launch) = (Sealer::new(now), Some(LAUNCH));
+    (job.workers[0].info.launch, job.workers[0].asking) = (Some(LAUNCH), None);
+    job
+}
+
+#[test]
+fn at_a_launch_a_blank_master_believes_no_made_up_record() {
+    let mut job = launched_anew(b"key", b"key");
+    job.route(&[0], None);
+    let liar = start_liar(&mut job, "w0", |record| record.payload.release.as_mut().unwrap().epoch = 9);
+    job.workers[liar].info.launch = Some(LAUNCH);
+    job.wipe_master(0);
+    job.request(0, ToMaster::VouchForUnsealed { launch: LaunchId(6) });
+    assert_eq!((job.leads(0), job.status(0).run), (false, None));
+    assert!(job.advice(0).contains("keep --force"), "{}", job.advice(0));
+}
+
+#[test]
+fn a_launch_under_new_credentials_resumes_once_a_trusted_machine_or_an_operator_vouches() {
+    for word in [ToMaster::VouchForUnsealed { launch: LAUNCH }, change(&[], &[], true)] {
+        let mut job = launched_anew(b"before", b"now");
+        job.wipe_master(0);
+        assert!(!job.leads(0));
+        job.request(0, word);
+        assert_eq!((job.leads(0), job.status(0).epoch), (true, Some(0)));
     }
 }
 

@@ -35,3 +35,13 @@ fn only_an_operators_addition_is_recorded_as_that() {
     let additions = Vec::from_iter(events.filter(|text| text.contains(" added ")));
     assert_eq!(additions, ["an operator added w3", "`reshuffle run` added w4"]);
 }
+
+#[test]
+fn the_removal_of_a_broken_machine_is_not_recorded_as_an_operators() {
+    let mut job = Job::running(5, 1);
+    assert!(job.confirms(0, change(&[], &["w3"], false)));
+    assert!(job.confirms(0, ToMaster::LetGo(vec!["w4".into()])));
+    let events = job.status(0).events.into_iter().map(|event| event.text);
+    let removals = Vec::from_iter(events.filter(|text| text.contains(" removed ")));
+    assert_eq!(removals, ["an operator removed w3", "`reshuffle run` removed w4"]);
+}

@@ -150,6 +150,8 @@ pub fn needed_at_master(message: &ToMaster) -> Permission {
         | ToMaster::ChangeMembers { .. }
         | ToMaster::ChangeCorpus(_)
         | ToMaster::TakeIn { .. }
+        | ToMaster::LetGo(_)
+        | ToMaster::VouchForUnsealed { .. }
         | ToMaster::EndLaunch { .. } => CHANGE_MEMBERS,
     }
 }

@@ -78,9 +78,11 @@ impl Bounded for ToMaster {
             // It is only compared.
             Self::AskCorpus { selection, .. } => selection.len(),
             // From operators and masters, who are trusted.
-            Self::ChangeMembers { .. } | Self::ChangeCorpus(_) | Self::TakeIn { .. } | Self::Ballot(_) => {
-                bytes
-            }
+            Self::ChangeMembers { .. }
+            | Self::ChangeCorpus(_)
+            | Self::TakeIn { .. }
+            | Self::LetGo(_)
+            | Self::Ballot(_) => bytes,
             _ => 0,
         }
     }

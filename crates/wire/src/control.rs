@@ -207,6 +207,11 @@ pub enum ToMaster {
     /// From a `reshuffle run` that has no place in this launch: its folder's record of an earlier one. Answered by `Alive`
     /// once the job has all drops of that, by `Unconfirmed` until then, and by `Refused` if it cannot take them.
     ShowDrops { launch: LaunchId, record: Box<Patch> },
+    /// From a `reshuffle run`. Removes the workers of broken machines as `ChangeMembers` does, but is no operator's request.
+    LetGo(Vec<String>),
+    /// From a `reshuffle run` with the operator's credentials, again and again: its own folder has a record of the job with
+    /// no seal of these credentials, so other folders may have too. Answered by `Alive`.
+    VouchForUnsealed { launch: LaunchId },
 }
 
 /// Some of one worker's needs.

@@ -41,7 +41,7 @@ pub struct Intake {
     hearsay: Option<BallotNumber>,
     /// A master's folder has had a record of this run, so it is no mere leftover on a worker's disk.
     is_from_a_master: bool,
-    /// An operator has said to believe such records.
+    /// An operator has said to believe such records, or a launch has found one in a trusted place.
     takes_hearsay: bool,
     /// Such a record is on offer, and nothing is decided meanwhile.
     doubt: Option<Doubt>,
@@ -447,10 +447,9 @@ impl Council {
     }
 
     /// Disks from an earlier version, or from before the credentials were replaced, have no seal that holds. They are
-    /// believed at the word of an operator or a launch, unless a sealed record is known.
+    /// believed only once somebody who is trusted vouches for them, and unless a sealed record is known.
     fn believes_hearsay(&self) -> bool {
-        (self.intake.takes_hearsay || self.is_launch_pending())
-            && !self.latest().is_some_and(|latest| self.config.sealer.accepts(latest))
+        self.intake.takes_hearsay && !self.latest().is_some_and(|latest| self.config.sealer.accepts(latest))
     }
 
     fn objection_to_hearsay(&mut self, now: Time, name: &str, record: &JobRecord) -> Option<String> {
@@ -499,9 +498,15 @@ impl Council {
         self.latest().is_some_and(|latest| Some(latest.number) == self.intake.hearsay)
     }
 
-    /// At an operator's word.
-    pub fn believe_unsealed_records(&mut self) {
+    /// At an operator's word. Returns whether one was on offer.
+    pub fn believe_unsealed_records(&mut self) -> bool {
         self.intake.takes_hearsay |= self.intake.doubt.is_some();
+        self.intake.doubt.is_some()
+    }
+
+    /// A trusted place has a record with no seal, so the credentials are new to the job. That counts only for a launch.
+    pub fn expect_unsealed_records(&mut self) {
+        self.intake.takes_hearsay |= self.is_launch_pending();
     }
 
     /// What to tell an operator while an unsealed record, or changes that do not fit, hold everything up.
@@ -512,7 +517,8 @@ impl Council {
     /// Makes a record of another master's the latest.
     pub(super) fn adopt(&mut self, record: JobRecord, is_from_a_worker: bool) {
         let record = if self.config.sealer.accepts(&record) { self.runs_seen.latest(record) } else { record };
-        let hearsay = (is_from_a_worker && !self.config.sealer.accepts(&record)).then_some(record.number);
+        let is_sealed = self.config.sealer.accepts(&record);
+        let hearsay = (is_from_a_worker && !is_sealed).then_some(record.number);
         if let Some(outranked) = self.current().filter(|_| !self.goes_by_hearsay()).cloned() {
             self.take_changes_of(&outranked);
         }
@@ -536,6 +542,9 @@ impl Council {
             remote.is_examined &= !is_passed_over;
         }
         self.records.add(record);
+        if !is_from_a_worker && !is_sealed {
+            self.expect_unsealed_records();
+        }
         self.start_from_latest(follows, is_from_a_worker);
     }
 

@@ -62,8 +62,8 @@ impl Running {
             return Some(FromHead::Abort(PLACE_WAS_TAKEN.into()));
         }
         if self.was_removed(&caller.arrival) {
-            let line = "an operator has removed this machine from the job, and another has its worker's name; delete the \
-                        job's folder in --dir to join as a new machine";
+            let line = "an operator has removed this machine from the job, or it has left as broken, and another has its \
+                        worker's name; delete the job's folder in --dir to join as a new machine";
             return Some(FromHead::Abort(line.into()));
         }
         // A newcomer or spare that is itself silent would only take a place from one that can fill it.
