@@ -34,4 +34,21 @@ Seconds from the loss until every member had read the next epoch. Real processes
 
 In the simulation, 12 silent masters of 16 took 49 s, and take 5 s, or 6 to 7 s with etcd.
 
+### What the 20 s of a replaced rack consist of
+
+The aim is 15 s with a quarter silent. This case has 30% silent, and also waits for new machines. Its parts are from the code and from the row above; the run was not traced again.
+
+| from the loss | survivors | replacements |
+|---|---|---|
+| to 8 s | wait for owners that are still members, and may only be restarting (`MEMBER_MAY_LAG`) | wait for their places |
+| to 10 s | fetch from senders, which wait for silent holders (`LOST_AFTER`) | |
+| to 12 s | get the lost shares, which are read from the store | get their places: 10 s of a cut, and 2 s by which a silence outlasts it (`KEEPS_ITS_PLACE_FOR`) |
+| to 14 s | have their slices | start their workers |
+| to 20 s | wait at the barrier | fill empty disks, and start 19 trainers, all on four shared cores |
+
+So 12 s are one promised wait, which the other two run beside, and the other 8 s are work that separate machines do side by side.
+The simulation has no replacements and no cost of computing. With a quarter of 96 workers silent, the others have their slices after 8.4 s, or 12.4 s if the leader is among the lost. If those are evicted, the next epoch comes after 5.2 and 9.5 s.
+
+Nothing was shortened. The guide promises that a machine keeps its place over a cut of 10 s. To start a replacement's worker sooner, two machines would have to hold one name.
+
 **A wrong guess.** We expected workers to lose much at senders that only the master reaches. Four fetches go at once, and the end of a stream pings all, so pinging every link after one silence gains only 1.7 s there. It is kept for checks of labels, which go one at a time.

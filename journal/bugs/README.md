@@ -474,6 +474,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An error of `run` on a machine that had rejoined ended the launch](launches/a-rejoiners-own-error-ended-the-launch.md)
 - [A machine that was cut off from the store held its launch up for ever](launches/a-machine-without-the-store-held-a-launch.md)
 - [Torchrun ignored SIGTERM while its store was frozen](launches/a-frozen-store-held-up-the-end.md)
+- [A machine that joins as training ends holds up the others](launches/a-last-newcomer-held-up-the-end.md)
+- [A rank was taken for torchrun's agent, and was not paused](launches/a-rank-was-taken-for-an-agent.md)
+- [Starting over read the settings' pipe again](launches/starting-over-read-a-pipe-again.md)
+- [The removal of a broken machine was recorded as an operator's](launches/a-broken-machines-removal-was-an-operators.md)
+- [A full disk hid a lost machine from waiting ranks](launches/a-full-disk-hid-a-lost-machine.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](launches/a-cut-off-launch-overwrote-checkpoints.md)
 - [`--replace` and a first `--job` passed over the job's folder](launches/a-folder-in-use-was-passed-over.md)
 - [A machine that came late deleted its named job](launches/a-late-machine-deleted-its-job.md)
@@ -567,6 +572,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender that could not read kept its work](transports/a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
 - [Healthy owners were given up](transports/healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
 - [Long waits that the simulation found](transports/long-waits-in-the-simulation.md): turns at relays and senders, announcements, and four mistakes of the judges
+- [Two seeds that cost bytes](transports/two-seeds-that-cost-bytes.md)
 - [Reads pushed out each other's samples, and a late plan took too much room](transports/reads-pushed-out-each-other.md)
 - [Rounds were sent plain](transports/rounds-were-sent-plain.md)
 - [A stream was repeated for spare copies](transports/a-stream-repeated-for-spare-copies.md)
@@ -661,6 +667,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [Any user of the machine could join a job](security/other-users-on-loopback.md)
 - [Writes followed another user's links](security/planted-folders.md)
+- [A renamed folder gave trainers another user's worker](security/a-renamed-folder-gave-trainers-another-worker.md)
+- [A launch believed a record that a worker had made up](security/a-launch-believed-a-made-up-record.md)
 - [A staged corpus was open to all](security/staged-corpus-was-public.md)
 - [A folder stood for whoever had its port](security/folder-stood-for-another-job.md)
 - [A copy of a folder stood for the original](security/a-copy-stood-for-the-original.md)

@@ -66,6 +66,18 @@ fn a_read_that_has_waited_for_its_round_is_left_to_the_stream() {
 
 #[test]
 #[ignore = "a known issue"]
+fn bursts_that_are_taken_back_count_as_link_bytes_in_a_job_with_slow_syncs() {
+    assert_eq!(reshuffle_sim::run(100_071_300_020).err(), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_read_that_has_waited_for_a_round_of_a_mix_is_left_to_the_stream() {
+    assert_eq!(reshuffle_sim::run(600_072_300_106).err(), None);
+}
+
+#[test]
+#[ignore = "a known issue"]
 fn a_slow_port_does_not_have_other_workers_fetch_their_next_round() {
     let job = 527_062_700_275;
     assert_eq!(reshuffle_sim::breach_in_other_courses(job, job..job + 20), None);
