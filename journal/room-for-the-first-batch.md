@@ -48,4 +48,20 @@ Four machines with ports of 500 Mbit/s read 1 GB of tar shards, with samples of 
 | WebDataset beside those: the end of epoch 0 | 7.17, 7.45, 7.02 | 7.27, 7.01, 6.81 |
 
 The first batch is about back at 0.4.0's 4.4 s, and that epoch ends 0.6 s later. With default flags epoch 0 took 1.21, 1.59 and 1.56 times WebDataset's time, **against an aim of 1.5.** 0.5.0 had 1.54, 1.45 and 1.39.
-In both builds the command starts after 5.2 to 7.6 s, where the ports need 4.0 s. That spread was not traced.
+In both builds the command starts after 5.2 to 7.6 s, where the ports need 4.0 s.
+
+## The last body
+
+The store's log showed where that spread comes from. Each machine asks for 24 ranges at once, which overflow its port's queue of 20 ms. All but one or two bodies end by 4.4 s. Those have lost the same packet several times, and wait for TCP's timer, which doubles each time, while the port is idle.
+
+Seconds until the command starts, on a busy computer, in turn:
+
+| | runs | TCP's timeouts in a run |
+|---|---|---|
+| as it was | 6.8, 6.2, 5.2, 7.2 | 70, 76, 18, 89 |
+| the same with a queue of 2 s, as a control | 5.2, 5.1, 5.1, 5.0 | none |
+| as it was | 7.5, 7.0, 7.0, 7.1, 6.3, 6.0, 5.7, 5.7 | 64 to 116 |
+| **a silent body is asked for again after half a second** | **5.6, 6.2, 5.8, 5.7, 5.7, 5.6, 5.7, 5.1** | 79 to 121 |
+
+[A reply that trickles](bugs/corpus/a-reply-that-trickled.md) was already asked for again, but only after 2 s. Half a second is now enough if an even share of the process's pace would have brought 10 MB meanwhile, which on such a port holds only for the last few bodies. It cost at most 0.4% more bytes and six requests.
+Fewer ranges at once would remove the losses. That was not built: a far store that is slow on each connection looks like a narrow port, and needs more of them.

@@ -65,6 +65,11 @@ pub fn stop_pacing_downloads(pause: Duration) {
     pacer.ends_at = Some(pacer.ends_at.map_or(at, |sooner| sooner.min(at)));
 }
 
+/// Whether downloads are paced or paused, or were within the last spell.
+pub(super) fn is_holding_back() -> bool {
+    !PACER.lock().unwrap().is_free(Instant::now() - SPELL)
+}
+
 /// Waits until another range of a download may begin. Hold the result until that has ended.
 pub(super) async fn turn() -> Option<SemaphorePermit<'static>> {
     let is_free = async {

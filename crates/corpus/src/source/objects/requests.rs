@@ -16,7 +16,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::traffic;
+use super::{download_pace, traffic};
 
 const MAX_READS: u64 = 512;
 const LARGE_READ_BYTES: u64 = 4 << 20;
@@ -29,7 +29,11 @@ const LATENCIES: usize = 64;
 /// Below this a delay is as likely to be our own, and costs little.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// How long a reply's body is watched before it is judged. One bad spell may be this process's own, so it takes two.
-const WATCH_FOR: Duration = Duration::from_secs(1);
+const WATCH_FOR: Duration = Duration::from_millis(250);
+/// After so many watches a lag of [`LEAST_LAG_BYTES`] is enough.
+const LONG_WATCHES: u32 = 8;
+/// Before that it takes a lag that leaves most of a port idle, as when the last body waits for TCP to send again.
+const GRAVE_LAG_BYTES: f64 = 10e6;
 /// A body trickles if it gets less than one part in so many of an even share.
 const TIMES_SLOWER: f64 = 16.0;
 /// On a slow link all bodies come in bursts, with seconds between them.
@@ -124,7 +128,8 @@ impl Repeats {
             let came = std::mem::replace(&mut missing, missing_bytes()) - missing;
             lag.add(came, share.min(traffic::even_share_of_the_pace()));
             // One that is about to end is left to do so.
-            if lag.is_long() && came < missing && self.pay_for_a_resumption() {
+            if lag.is_long(download_pace::is_holding_back()) && came < missing && self.pay_for_a_resumption()
+            {
                 return;
             }
         }
@@ -154,8 +159,13 @@ impl Lag {
         }
     }
 
-    fn is_long(&self) -> bool {
-        self.watches >= 2 && self.usual_bytes >= LEAST_LAG_BYTES
+    /// While this process holds its downloads back, a short lag may be its own doing.
+    fn is_long(&self, is_held_back: bool) -> bool {
+        match self.watches {
+            LONG_WATCHES.. => self.usual_bytes >= LEAST_LAG_BYTES,
+            2.. => self.usual_bytes >= GRAVE_LAG_BYTES && !is_held_back,
+            _ => false,
+        }
     }
 }
 
@@ -220,11 +230,14 @@ mod tests {
             let mut lag = Lag::default();
             came.iter().any(|&bytes| {
                 lag.add(bytes, usual_bytes_per_s);
-                lag.is_long()
+                lag.is_long(false)
             })
         };
-        assert!(trickles(&[4000, 4000], 1e6));
-        assert!(!trickles(&[0, 900_000, 0], 1e6));
-        assert!(!trickles(&[0, 0, 0, 32_000].repeat(100), 8000.0));
+        assert!(trickles(&[1000; 8], 1e6));
+        assert!(!trickles(&[0, 0, 0, 0, 900_000, 0, 0, 0, 0], 1e6));
+        assert!(!trickles(&[&[0; 15][..], &[32_000]].concat().repeat(100), 8000.0));
+        // The last body on a port of 500 Mbit/s, and one of 24 there.
+        assert!(trickles(&[0, 0], 60e6));
+        assert!(!trickles(&[0; 7], 60e6 / 24.0));
     }
 }
