@@ -293,6 +293,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [The checks after stores, lost machines, lanes and views](checks-after-stores-and-lost-machines.md)
 - [The checks after the new data path](checks-after-the-new-data-path.md)
 - [Checks after the fixes at the limits](checks-after-the-limits.md)
+- [The promises at 0.6.0](promises-at-0-6-0.md): those that had become weaker, and pages that disagreed
 - [The checks before 0.5.0](checks-before-0.5.0.md): mixes, direct writes and tiles under faults, and four wrong answers of takedowns
 - [Random lives of one manifest](random-lives-of-a-manifest.md): takedowns and drops through moves, links, restores and caches
 - [One rig, and tests that failed on a busy machine](one-rig.md)
