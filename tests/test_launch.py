@@ -366,7 +366,6 @@ def test_the_next_experiment_leaves_the_record_of_a_launch_that_goes_on_without_
     assert any("/epochs/" in key for key in etcd.list_keys())
 
 
-@pytest.mark.usefixtures("credentials")
 def launch_without_the_last_head(site, corpus, tmp_path, part):
     """A job has had no credentials. Returns its new head, and its survivor, which has this part of them."""
     train(first := site.launch("ab"), 3, corpus)
@@ -395,6 +394,7 @@ def test_a_launch_believes_a_mere_workers_unsealed_record_only_at_an_operators_w
     finish(machines)
 
 
+@pytest.mark.usefixtures("credentials")
 def test_any_machine_with_the_credentials_is_the_master_and_with_none_all_say_so(site, corpus):
     def launch(**parts):
         machines = enumerate(parts.items())

@@ -106,9 +106,9 @@ def test_an_old_stream_stops_asking_for_its_members_once_its_group_is_destroyed(
 
 
 def test_the_package_has_one_polling_loop():
-    """The two other pauses are those of threads that only listen, and that nobody waits for."""
+    """The other pauses are those of threads that only listen, and that nobody waits for."""
     package = Path(reshuffle.__file__).parent
     sources = [it for folder in package.iterdir() for it in folder.rglob("*.py")]
     pause = re.compile(r"\bsleep\b|\.wait(_for)?\(|acquire\(timeout")
     found = {it.name for it in sources if pause.search(it.read_text())}
-    assert found == {"_waits.py", "_listener.py", "epochs.py"}
+    assert found == {"_waits.py", "_listener.py", "_newcomers.py", "epochs.py"}
