@@ -201,6 +201,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [One door to the manifest's place](one-door-to-the-manifests-place.md)
 - [Takedowns](takedowns.md)
 - [One test for the same sample](one-test-for-the-same-sample.md)
+- [Every manifest follows a takedown](every-manifest-follows-a-takedown.md)
 - [One gate for takedowns, with a lease](one-gate-with-a-lease.md)
 - [The manifest's place is in the record, and moves only when told](the-place-is-in-the-record.md)
 

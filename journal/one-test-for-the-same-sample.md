@@ -27,7 +27,7 @@ So one path must also end in the other, and the two readings must differ. Under 
 
 If both a file's name and its reading have changed, neither bytes nor times tie its rows to the old ones. That [lost takedowns](bugs/changes/a-takedown-that-followed-new-columns-was-lost-at-a-rename.md).
 
-**The rule** is in `rereading.rs`, and only `index` and `corpus add` apply it. A new or touched file is a former one that is no longer there unchanged if it has its size and, read with the former one's path, columns and types, gives every one of its rows. A file that gave those rows all along is a twin, and not that one. `index` then repeats the takedown on the new manifest. A row whose new bytes are common gets a blank mark, which binds only its id there, and each later `index` proves it again from the first takedown.
+**The rule** is in `rereading.rs`, and `index`, `corpus add` and `takedown` apply it. A new or touched file is a former one that is no longer there unchanged if it has its size and, read with the former one's path, columns and types, gives every one of its rows. A file that gave those rows all along is a twin, and not that one. `index` then repeats the takedown on the new manifest. A row whose new bytes are common gets a blank mark, which binds only its id there, and each later `index` proves it again from the first takedown.
 
 We first tried another rule in 40fccc55a, and undid it. If a file with a taken-down row has gone, and one of its size has come that is read in another way, that row is unclear. `index` reads the new file with the old one's path, columns and types, and compares the row's hash.
 
@@ -44,7 +44,7 @@ We first tried another rule in 40fccc55a, and undid it. If a file with a taken-d
 
 Today's rule compares all rows, so one equal row proves nothing. It stops at the first row that differs. And it leaves no row unclear, so it stops no job.
 
-**Left.** A job on a former manifest misses a takedown that is made on a later one, in such a file. Nothing reads the corpus at that time. To close that needs a hash of each file in the manifest.
+A job on a former manifest missed a takedown that was made on a later one, until [`takedown` read such files too](every-manifest-follows-a-takedown.md).
 
 ## Rows that are down by their bytes
 
@@ -67,7 +67,7 @@ A tester's random histories have nine steps each: take down on any manifest, ren
 
 **Cost,** not timed. While a taken-down row's bytes are common, each `index` reads the files that have them and are newer than the takedown. With shards of one size in partitions, it also opens each newer shard once for each deleted one that had a takedown.
 
-**Left.** After a takedown on a former manifest with more columns, a later copy stays until the next `index`. A copy is read without the types that other files had settled for its original. And while a manifest has fewer columns, a later row with the same bytes in those is down there.
+**Left.** A copy is read without the types that other files had settled for its original. And while a manifest has fewer columns, a later row with the same bytes in those is down there.
 
 ## Manifests of 0.3.0
 

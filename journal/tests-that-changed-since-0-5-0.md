@@ -19,7 +19,6 @@ A developer who had written none of these changes read each one. They are all si
 |---|---|---|
 | The straggler seeds | The twin with no cap gets 60 steps more, and its bytes are compared only in jobs of one pass. | The twin is only a measure, and with several legs it is no fair one. With both undone, 680 seeds passed; the seeds that had failed were not found again. |
 | The same | Slow ports end with the faults, and the deadline runs from their last packet. | The deadline is for a job with no fault. Jobs with no other fault keep their slow ports to the end. With ports that stay slow, 500 seeds passed. |
-| `test_new_machines_resume_a_job_whose_excluded_file_is_gone` | It demands a refusal that names `--trust-corpus`, and then the same job with that flag. The expected failure wanted the unchanged line to resume. | By the new rule. That line is still refused. |
 | `test_plan_holds_for_a_fractional_repeat_of_many_samples` | It compares a large job's forecast with a small job's. The script that it replaces ran the job. | Other tests hold small jobs' forecasts to real runs. No test runs that large job now. |
 | The lives of a manifest | A slice may lack what was taken down where the job's link once led. | By the new rule. The judge allows that and does not demand it; `test_links.py` does. |
 | `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | It is marked `+chance`. | [One pass is unexplained](bugs/tests/tests-that-failed-by-chance.md#not-explained). |

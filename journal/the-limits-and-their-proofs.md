@@ -23,6 +23,11 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | A frozen command finishes a write as it wakes | [A short pause with no later launch](bugs/launches/a-cut-off-launch-overwrote-checkpoints.md). Its next instruction runs before any of ours, so only the checkpoints' store can fence it. | `test_with_etcd_an_earlier_launch_never_saves_after_its_successor` | `test_a_paused_command_that_is_woken_is_paused_again_at_once` |
 | An addition changes epochs that could not be noted | [A job that never reached them](bugs/changes/an-addition-changed-epochs-that-were-not-noted.md). Nothing was written, and no store may stop an epoch. | `test_an_addition_changes_no_epoch_that_read_only_machines_reached_before_a_rollback` | `test_a_checkpoint_of_an_epoch_that_could_not_be_noted_is_refused_after_an_addition` |
 | A row of which only the stored hash is known returns in another shard | [Another row of its length](one-test-for-the-same-sample.md#manifests-of-030), as far as any manifest shows. Only reading all such rows would tell. | `test_a_row_that_could_not_be_read_is_known_in_another_shard` | `test_a_row_of_a_manifest_of_0_3_0_stays_down_under_any_key` |
+| Files that look equal swap names | [Two files that were only touched](every-manifest-follows-a-takedown.md#limits). The manifest has the same digest. | `test_a_hole_moves_when_files_that_look_equal_swap_names` | `test_the_right_row_is_down_once_files_that_have_swapped_names_look_different` |
+| A renamed file that is read in another way is deleted before its takedown | [Another file of its size](every-manifest-follows-a-takedown.md#limits). | `test_a_former_manifest_has_a_hole_for_a_row_whose_renamed_file_was_deleted_first` | `test_a_takedown_warns_of_a_row_whose_file_has_neither_manifests_name` |
+| A takedown behind a job's link has its sample in another encoding | [Another sample with that key](a-jobs-places.md#limits), in the next edition of a corpus. Both tests make the same files and calls. To stop there was built, and left such a job [no way on](bugs/changes/another-folders-key-stopped-a-job.md) but to lose an innocent sample. | `test_a_job_heeds_a_takedown_of_its_sample_in_another_encoding_behind_its_link` | `test_another_manifests_key_stops_neither_a_job_nor_its_move` |
+| A takedown lies only where a link once led | [A copy that was made with no takedown](a-jobs-places.md#limits), whose former place has been deleted. No file that the job can find differs. | `test_new_machines_heed_a_takedown_where_a_link_led_before_a_stale_copy`, `test_a_job_heeds_a_takedown_at_an_earlier_place_that_is_not_mounted`, `test_a_job_heeds_a_takedown_where_its_link_led_only_while_it_was_down` | `test_takedowns_count_where_a_link_led_though_the_manifest_has_left` |
+| An old job with no `home` is given a stale copy | [The same job at its own place, with no takedown](the-place-is-in-the-record.md#limits). Its records never had the place. | `test_an_old_job_with_no_home_keeps_its_takedowns_though_its_masters_folder_is_new` | `test_a_stored_job_that_is_unpacked_elsewhere_opens_by_the_step_that_the_error_names` |
 | etcd and every folder are lost within one permit's term | [A job's first launch](one-claim-in-etcd.md#limits), which finds the same empty etcd and folders, and must not wait. | `test_new_machines_wait_for_a_launch_that_etcd_has_just_forgotten` | `test_a_launch_waits_for_the_one_that_its_folders_remember_though_etcd_is_empty` |
 | An earlier launch is the first to reach an etcd that was wiped | [The only launch, after the same outage](one-claim-in-etcd.md#limits). | `test_an_earlier_launch_stays_paused_though_it_is_the_first_to_reach_an_empty_etcd` | `test_a_machine_that_cannot_reach_etcd_has_its_permit_from_the_leader_even_after_a_wipe` |
 | `run` and its keeper are killed together, and the next launch is elsewhere | [A machine that has lost power](bugs/launches/a-killed-run-left-processes.md). Nothing of ours is left to run there. | `test_what_a_killed_run_and_its_keeper_have_left_does_not_save_after_a_launch_elsewhere` | `test_the_next_launch_kills_what_is_left_after_run_and_its_keeper_were_killed` |

@@ -35,6 +35,6 @@ A real pod's volume is a mount point, but so is a disk that a machine's users sh
 | it should go on | it must not | what both show |
 |---|---|---|
 | A wiped master of an unnamed job, whose corpus has grown and whose manifest it lacks | A new job on the grown corpus, among the last job's workers, which would train on the old samples | The same flags, blank folder and callers. `--job` or `--manifest` tells. |
-| All-new machines, and an `--exclude` whose file is gone | A new job with a mistyped glob, which would train on what was to be left out | Empty folders, and a glob that matches nothing. `--manifest`, etcd or [`--trust-corpus`](bugs/corpus/a-spent-exclude-locked-new-machines-out.md) tells. |
+| All-new machines, and an `--exclude` whose file is gone | A new job with a mistyped glob, which would train on what was to be left out | Empty folders, and a glob that matches nothing. `--manifest` or etcd tells, and [no flag may](bugs/corpus/a-spent-exclude-locked-new-machines-out.md). |
 | An elastic launch with a minority of the last members, the rest being dead | The same, the rest training behind a cut | Silence. [To count a machine that called and was lost](bugs/launches/machines-without-a-vote-ruled-a-launch-out.md) was tried, and split a job. |
 | A grown corpus in which [all three times](bugs/changes/one-time-of-a-file-misled.md) mislead, and a lost manifest | A corpus in which one of the job's files was replaced | A count and a digest that the oldest files do not give. Only a search of the subsets could tell: for 10 new files among 1,000, over 10^23. |

@@ -305,17 +305,8 @@ def test_a_name_whose_changes_are_under_other_settings_takes_new_job_once(site, 
     refuse(site, "f", "was last begun under other settings", *flags, "--seed", 2)
 
 
-def test_new_machines_resume_a_job_whose_excluded_file_is_gone(site, corpus, tmp_path):
-    def job_of(host):
-        return json.loads(next((site.folder / host).glob("*/launch.json")).read_text())["job"]
-
-    (bad := tmp_path / "corpus/class3/bad.bin").write_bytes(b"bad")
-    go_on(site, corpus, "a", 0, *(line := [*NAMED, "--exclude", "class3/bad.bin"]))
-    bad.unlink()
-    shutil.rmtree(tmp_path / "cache")
-    refuse(site, "b", "give --trust-corpus to resume", *line)
-    go_on(site, corpus, "b", 1, *line, "--trust-corpus")
-    assert job_of("a") == job_of("b")
+def test_no_flag_lets_a_new_job_begin_with_a_mistyped_exclude(site, corpus):
+    refuse(site, "a", "matches nothing", *NAMED, "--exclude", "clas3", "--trust-corpus")
 
 
 def test_a_larger_corpus_in_another_place_is_not_the_named_jobs(site, corpus, tmp_path):

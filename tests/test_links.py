@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -153,10 +152,9 @@ def test_a_job_goes_back_to_its_manifest_once_its_link_leaves_a_copy_of_a_later_
     assert keys_of(job, 2) == set(rest)
 
 
-@pytest.mark.slow
 @of_a_folder
 def test_a_job_goes_on_once_a_place_that_never_had_its_manifest_is_deleted(
-    up: Up, folder: Path, tmp_path: Path, path: Path, link: Link, other: Path
+    up: Up, folder: Path, tmp_path: Path, samples: Samples, path: Path, link: Link, other: Path
 ) -> None:
     job = up(1, "--job", "ours", "--manifest", link.given, "--readers", 2, corpus=folder)
     job.epoch(0)
@@ -170,16 +168,7 @@ def test_a_job_goes_on_once_a_place_that_never_had_its_manifest_is_deleted(
     job.kill("m0")
     shutil.rmtree(tmp_path / "copy")
     job.restart("m0")
-    with ThreadPoolExecutor() as pool:
-        later = pool.submit(job.epoch, 3)
-        wait_until(
-            lambda: later.done() or "no epoch begins" in job.command("status"), "it goes on or says why not"
-        )
-        has_gone_on = later.done()
-        link.point_at(path)
-    later.result()
-    with bug_shows():
-        assert has_gone_on
+    assert keys_of(job, 3) == set(samples)
 
 
 @of_a_folder

@@ -1,5 +1,6 @@
 """What a launch cannot tell. Each test is one of the known issues."""
 
+import shutil
 import signal
 import sys
 import time
@@ -25,6 +26,15 @@ def test_a_lost_manifest_is_made_again_though_a_copy_has_kept_no_time(site, corp
     copy.rename(tmp_path / "corpus" / min(corpus))
     with bug_shows(saying="no longer gives the samples"):
         resume_with_no_manifest(site)
+
+
+def test_new_machines_resume_a_job_whose_excluded_file_is_gone(site, corpus, tmp_path):
+    (bad := tmp_path / "corpus/class3/bad.bin").write_bytes(b"bad")
+    go_on(site, corpus, "a", 0, *(line := [*NAMED, "--exclude", "class3/bad.bin"]))
+    bad.unlink()
+    shutil.rmtree(tmp_path / "cache")
+    with bug_shows(RigError, saying="matches nothing"):
+        go_on(site, corpus, "b", 1, *line)
 
 
 def test_a_minority_of_an_elastic_launch_goes_on_though_its_head_was_lost(network, corpus):

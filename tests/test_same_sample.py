@@ -220,17 +220,18 @@ def test_a_row_stays_down_in_a_partition_that_is_renamed(
 
 
 def test_a_former_manifest_has_a_hole_for_a_row_that_was_taken_down_under_a_new_name_and_reading(
-    folder: Path, take_down: TakeDown
+    folder: Path, listing: Listing
 ) -> None:
     index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
     save(folder / "0.parquet")
     output_of(*index)
     (folder / "0.parquet").rename(folder / "1.parquet")
     former = output_of(*index, "--columns", "text").split("give it --manifest ")[1].split()[0]
-    take_down(manifest, ["1.parquet#2"])
+    line = ["takedown", "--manifest", manifest, "--keys", listing(["1.parquet#2"])]
+    assert command(*line).returncode == 1
+    output_of(*line, "--corpus", folder)
     (folder / "1.parquet").rename(folder / "0.parquet")
-    with bug_shows():
-        assert visible(folder, Path(former)) == all_rows(0) - {"0.parquet#2"}
+    assert visible(folder, Path(former)) == all_rows(0) - {"0.parquet#2"}
 
 
 def shard_of(*ids: int) -> bytes:
@@ -277,7 +278,6 @@ def test_a_takedown_that_is_made_while_index_follows_another_is_followed_too(
         assert visible("s3://bucket", manifest, columns=["id"]) == {"b.jsonl#0", "b.jsonl#3"}
 
 
-@pytest.mark.slow
 def test_index_demands_no_manifest_that_a_failed_one_never_published(
     store: Any, folder: Path, take_down: TakeDown
 ) -> None:
@@ -289,35 +289,26 @@ def test_index_demands_no_manifest_that_a_failed_one_never_published(
     refusal(*index, "--columns", "id")
     store.interfere = lambda _: None
     write(folder, {"b.jsonl": shard_of(3, 4)})
-    done = command(*index)
-    with bug_shows(saying="are not found in the corpus"):
-        assert done.returncode == 0, done.stderr
+    output_of(*index)
+    assert len(visible(folder, manifest)) == 4
 
 
 @pytest.mark.parametrize("has_more_columns", [False, True])
 def test_a_takedown_on_a_former_manifest_has_a_later_copy_under_other_columns(
-    folder: Path, take_down: TakeDown, has_more_columns: bool
+    folder: Path, listing: Listing, has_more_columns: bool
 ) -> None:
-    """Under more columns equal bytes show the copy. Under fewer, `index` must read its file."""
+    """Under more columns equal bytes show the copy. Under fewer, the takedown must read its file."""
     index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
     before, after = (["--columns", "id"], [])[:: 1 if has_more_columns else -1]
     write(folder, {"a.jsonl": shard_of(0, 1, 2)})
     output_of(*index, *before)
     write(folder, {"b.jsonl": shard_of(3, 4, 1, 5)})
-    take_down(output_of(*index, *after).split("give it --manifest ")[1].split()[0], ["a.jsonl#1"])
+    former = output_of(*index, *after).split("give it --manifest ")[1].split()[0]
+    line = ["takedown", "--manifest", former, "--keys", listing(["a.jsonl#1"])]
+    assert command(*line).returncode == (0 if has_more_columns else 1)
     if not has_more_columns:
-        output_of(*index, *after)
+        output_of(*line, "--corpus", folder)
     assert ids_under(folder, manifest, *after[1:]) == [0, 2, 3, 4, 5]
-
-
-def test_a_copy_under_fewer_columns_is_down_without_another_index(folder: Path, take_down: TakeDown) -> None:
-    index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
-    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
-    output_of(*index)
-    write(folder, {"b.jsonl": shard_of(3, 4, 1, 5)})
-    take_down(output_of(*index, "--columns", "id").split("give it --manifest ")[1].split()[0], ["a.jsonl#1"])
-    with bug_shows():
-        assert ids_under(folder, manifest, "id") == [0, 2, 3, 4, 5]
 
 
 def test_a_row_stays_down_in_shards_of_one_size_that_swap_names_under_other_columns(
@@ -492,7 +483,7 @@ def test_a_new_partition_keeps_a_row_that_is_like_a_deleted_ones(folder: Path, t
 
 
 def test_a_takedown_in_a_new_partition_stops_no_job_on_an_old_one(
-    up: Up, folder: Path, take_down: TakeDown
+    up: Up, folder: Path, listing: Listing
 ) -> None:
     index = ["index", folder, "--manifest", manifest := folder.with_name("job")]
     keys = save_days(folder, 1, 2)
@@ -501,7 +492,9 @@ def test_a_takedown_in_a_new_partition_stops_no_job_on_an_old_one(
     job.epoch(0)
     save_days(folder, 3)
     output_of(*index, "--exclude", "day=1/0.parquet")
-    take_down(manifest, ["day=3/0.parquet#2"])
+    output_of(
+        "takedown", "--manifest", manifest, "--keys", listing(["day=3/0.parquet#2"]), "--corpus", folder
+    )
     assert keys_of(job, 1) == keys
 
 

@@ -230,6 +230,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
 - [Ties of rows to their files bred two bugs, and came too late](changes/ties-to-files-bred-two-bugs.md)
 - [A takedown that was made during `index` was not followed](changes/a-takedown-during-index-was-not-followed.md)
+- [A takedown missed the other manifests of its place](changes/a-takedown-missed-the-other-manifests.md)
+- [Files that looked equal swapped names](changes/files-that-look-equal-swapped-names.md)
+- [A link lost its takedown's manifest](changes/a-link-lost-its-takedowns-manifest.md)
+- [A touched file stopped a former manifest](changes/a-touched-file-stopped-a-former-manifest.md)
 - [A failed `index` left a demand for its draft](changes/a-failed-index-left-a-demand-for-its-draft.md)
 - [Deleting another manifest's folder stopped a job](changes/deleting-another-manifests-folder-stopped-a-job.md)
 - [A holder kept a rewritten shard under `--manifest`](changes/a-holder-kept-a-rewritten-shard-under-a-manifest.md)

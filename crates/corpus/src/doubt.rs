@@ -42,8 +42,6 @@ pub enum DoubtKind {
     MayBeATable,
     /// The sources of a mixture have tokens of different widths.
     TwoWidths,
-    /// An `--exclude` matches nothing. No manifest keeps this one.
-    Unmatched,
 }
 
 /// Which doubts do not stop indexing. It selects no samples, so it is no part of a job's identity.
@@ -136,9 +134,6 @@ impl Doubt {
             }
             DoubtKind::TwoWidths => {
                 "save them in one type, or give --trust-corpus if your trainer reads both"
-            }
-            DoubtKind::Unmatched => {
-                "correct the glob, or drop it, or give --trust-corpus to resume a job that began with it"
             }
             DoubtKind::UnreadFormat => {
                 "write its samples as Parquet or tar shards, or give --format files to make each file one sample"

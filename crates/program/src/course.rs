@@ -113,6 +113,8 @@ impl Course {
             names.extend(now.iter().map(|it| (it.clone(), Standing::Own)));
         } else if let Some(home) = names.iter().rposition(|it| it.1 != Standing::Foreign) {
             names[home..].rotate_left(1);
+            // A place that has been passed over must not become the home again by being deleted.
+            trail[home..].rotate_left(1);
         }
         let is_stray = !leads_home && digest_at(target).is_some();
         let way_home = if leads_home { self.given.clone() } else { names[names.len() - 1].0.clone() };

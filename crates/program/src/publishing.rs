@@ -1,7 +1,8 @@
 //! How `reshuffle index` puts a manifest at `--manifest`. No other command writes one there.
 //!
 //! The name keeps its meaning: takedowns and changes stay beside it, and a manifest that is replaced is kept with a suffix.
-//! The takedowns hold for the new one before any launch can see it.
+//! The takedowns hold for the new one before any launch can see it. A new one of rows is also kept with its suffix before
+//! they are read, so a takedown that comes later finds it, and makes itself hold there.
 
 use std::{cell::Cell, fs};
 
@@ -68,7 +69,8 @@ pub fn index_at(
     let former = found.as_ref().map(Manifest::digest);
     let made = match place {
         ManifestPlace::Path(path) => {
-            let made = match has_takedowns {
+            let may_get_any = *path != corpus.default_manifest_path();
+            let made = match has_takedowns || may_get_any && found.as_ref().is_some_and(Manifest::has_rows) {
                 true => with_progress(|progress| {
                     index_with_a_draft(&corpus.location, path, options, progress, follow)
                 })?,
@@ -80,7 +82,9 @@ pub fn index_at(
         }
         ManifestPlace::Url(shared) => {
             let made = index_again(&corpus.location, &corpus.default_manifest_path(), options)?;
-            has_takedowns.then(|| follow(&made)).transpose()?;
+            let replaces_rows = made.has_rows() && former.is_some_and(|it| it != made.digest());
+            replaces_rows.then(|| set_aside(shared, &made)).transpose()?;
+            (has_takedowns || replaces_rows).then(|| follow(&made)).transpose()?;
             upload(shared, &made, former).map(|()| made)?
         }
     };
@@ -96,29 +100,13 @@ pub fn index_at(
 
 /// Replaces only the `former` manifest, which was there when indexing began.
 fn upload(shared: &SharedManifest, made: &Manifest, former: Option<[u8; 32]>) -> Result<()> {
-    let open = |it: &Manifest| {
-        fs::File::open(it.path()).with_context(|| format!("cannot read {}", it.path().display()))
-    };
-    let fetch = |from: &SharedManifest| {
-        from.fetch()?.with_context(|| format!("{} is not there, though it was just written", from.0))
-    };
-    let file = open(made)?;
     // Indexing may have taken hours, and not every store honours a write's condition.
-    if !shared.exists().is_ok_and(|exists| exists) {
-        shared.create(Content::File(&file))?;
-    }
+    create_unless_there(shared, made)?;
     shared.leave_a_witness();
     let mut there = fetch(shared)?;
     if there.digest() != made.digest() && Some(there.digest()) == former {
-        let aside = shared.beside(&set_aside_extension(there.digest()));
-        aside.create(Content::File(&open(&there)?))?;
-        ensure!(
-            fetch(&aside)?.digest() == there.digest(),
-            "cannot keep the former manifest as {}, which is another; move that away",
-            aside.0
-        );
-        ManifestPlace::Url(shared.clone()).note_as_set_aside(there.digest())?;
-        shared.replace(Content::File(&file))?;
+        set_aside(shared, &there)?;
+        shared.replace(Content::File(&open(made)?))?;
         there = fetch(shared)?;
     }
     ensure!(
@@ -127,4 +115,30 @@ fn upload(shared: &SharedManifest, made: &Manifest, former: Option<[u8; 32]>) ->
         shared.0
     );
     Ok(())
+}
+
+fn set_aside(shared: &SharedManifest, manifest: &Manifest) -> Result<()> {
+    let aside = shared.beside(&set_aside_extension(manifest.digest()));
+    create_unless_there(&aside, manifest)?;
+    ensure!(
+        fetch(&aside)?.digest() == manifest.digest(),
+        "cannot keep a manifest as {}, which is another; move that away",
+        aside.0
+    );
+    ManifestPlace::Url(shared.clone()).note_as_set_aside(manifest.digest())
+}
+
+fn create_unless_there(shared: &SharedManifest, manifest: &Manifest) -> Result<()> {
+    if !shared.exists().is_ok_and(|exists| exists) {
+        shared.create(Content::File(&open(manifest)?))?;
+    }
+    Ok(())
+}
+
+fn open(manifest: &Manifest) -> Result<fs::File> {
+    fs::File::open(manifest.path()).with_context(|| format!("cannot read {}", manifest.path().display()))
+}
+
+fn fetch(shared: &SharedManifest) -> Result<Manifest> {
+    shared.fetch()?.with_context(|| format!("{} is not there, though it was just written", shared.0))
 }

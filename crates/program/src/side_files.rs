@@ -82,7 +82,9 @@ impl ManifestPlace {
 
     /// For those who may not list.
     pub(crate) fn note_as_set_aside(&self, digest: [u8; 32]) -> Result<()> {
-        let names = [self.noted_as_set_aside()?, vec![set_aside_extension(digest)]].concat();
+        let (mut names, name) = (self.noted_as_set_aside()?, set_aside_extension(digest));
+        names.retain(|it| *it != name);
+        names.push(name);
         self.beside(SET_ASIDE).replace(names.join("\n").as_bytes())
     }
 

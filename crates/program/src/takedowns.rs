@@ -1,9 +1,9 @@
 //! The files `MANIFEST.takedown-1`, `-2` and so on. Each is a drop that every job and view of the manifest has.
 //! See journal/takedowns.md.
 
-use std::{collections::HashSet, env, path::Path};
+use std::{collections::HashSet, env, fs, io, path::Path};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use reshuffle_corpus::{CorpusError, Location, Manifest, Patience, Takedown, TakenSamples, quoted};
 use reshuffle_plan::{
     JobSpec, SampleId,
@@ -20,7 +20,7 @@ use crate::{
     logging,
     pinning::ManifestPlace,
     side_files,
-    takedowns_found::{find_all, note_all, open_by_digest, place_of_former},
+    takedowns_found::{find_all, kept_extension, note_all, open_by_digest, place_of_former, visit_all},
 };
 
 /// Over all takedowns of a manifest. It bounds the files, and so the time that every launch spends on them.
@@ -394,6 +394,28 @@ impl Takedowns {
         takedowns.mark_new_bytes(&added.clone().added_as(NO_NAME), None, corpus)
     }
 
+    /// Makes a takedown of these samples of the `whole` manifest hold for each other one of the place, where only reading the
+    /// `corpus` finds its rows. Call it once that is written: an `index` that it does not see will then see the takedown.
+    /// Returns the manifests for which it could not read a file, each with that file's path.
+    pub fn carry_over(
+        &mut self,
+        whole: &Manifest,
+        samples: &SampleSet,
+        corpus: Option<&Location>,
+    ) -> Result<Vec<(ManifestPlace, Vec<u8>)>> {
+        let mut unread = Vec::new();
+        if !whole.has_rows() {
+            return Ok(unread);
+        }
+        let takedown = Takedown::of(whole, samples.clone())?;
+        visit_all(&self.home.clone(), whole.digest(), |place, other| {
+            let (found, path) = takedown.read_into(whole, other, corpus)?;
+            unread.extend(path.map(|it| (place.clone(), it)));
+            self.repeat(Takedown::only_here, other, &found)
+        })?;
+        Ok(unread)
+    }
+
     fn repeat(&mut self, make: Make, whole: &Manifest, samples: &SampleSet) -> Result<()> {
         if samples.is_empty() { Ok(()) } else { self.add_as(make, whole, samples).map(drop) }
     }
@@ -433,7 +455,7 @@ impl Takedowns {
         let links = self.places.len() - 1;
         let new = self.add_at(links, make, whole, samples)?;
         for link in 0..links {
-            match self.add_at(link, make, whole, samples) {
+            match self.add_at(link, make, whole, samples).and_then(|_| self.keep_beside(link, whole)) {
                 Err(error) if is_read_only(&error) => {
                     logging::warning(&format!("{error:#}; so do not point that link at another manifest"));
                 }
@@ -444,10 +466,24 @@ impl Takedowns {
                         self.home
                     ));
                 }
-                outcome => _ = outcome?,
+                outcome => outcome?,
             }
         }
         Ok(new)
+    }
+
+    /// A link outlasts its target, and only their manifest ties the takedowns beside it to their rows.
+    fn keep_beside(&self, link: usize, whole: &Manifest) -> Result<()> {
+        let link = &self.places[link].manifest;
+        let copy = link.beside(&kept_extension(whole.digest()));
+        if !matches!(link, ManifestPlace::Path(path) if path.is_symlink())
+            || !whole.has_rows()
+            || copy.exists()?
+        {
+            return Ok(());
+        }
+        let fill = |file: &mut fs::File| io::copy(&mut fs::File::open(whole.path())?, file).map(drop);
+        copy.create_with(fill).with_context(|| format!("cannot write {copy}"))
     }
 
     /// Each turn that does not end it has lost a number to another takedown.

@@ -1,6 +1,8 @@
 //! To find a takedown's samples in a manifest that was indexed anew takes a pass over it. `reshuffle index` makes that
 //! pass once, and notes the ids in a file `MANIFEST.found-HASH`. A note that is missing or damaged costs only time.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, set_aside_extension};
 use serde::{Deserialize, Serialize};
@@ -9,7 +11,7 @@ use crate::{
     change_files::{decode, encode},
     job_corpus::added_extension,
     pinning::ManifestPlace,
-    side_files::FOUND,
+    side_files::{FOUND, WITNESS},
 };
 
 /// Stands for the name that each job gives an added source, so that its keys match no other manifest's.
@@ -58,9 +60,15 @@ pub fn place_of_former(home: &ManifestPlace, digest: [u8; 32]) -> ManifestPlace 
     home.beside(&set_aside_extension(digest))
 }
 
-/// The manifest at `home`, one that it has replaced, or that of an added source. It fails if a store does not tell.
+/// That of the copy which a link keeps of a manifest whose takedowns lie beside it.
+pub fn kept_extension(digest: [u8; 32]) -> String {
+    format!("{WITNESS}on-{}", set_aside_extension(digest))
+}
+
+/// The manifest at `home`, one that it has replaced or kept, or that of an added source. It fails if a store does not tell.
 pub fn open_by_digest(home: &ManifestPlace, digest: [u8; 32]) -> Result<Option<Manifest>, CorpusError> {
-    let extensions = [set_aside_extension(digest), added_extension(digest)];
+    let mut extensions = vec![set_aside_extension(digest), added_extension(digest)];
+    extensions.extend(matches!(home, ManifestPlace::Path(_)).then(|| kept_extension(digest)));
     let found = extensions.iter().zip(home.look(&extensions, Patience::Reports)?).filter(|it| it.1.is_some());
     let places = found.map(|it| (home.beside(it.0), *it.0 == extensions[1]));
     for (place, is_added) in places.chain([(home.clone(), false)]) {
@@ -73,6 +81,37 @@ pub fn open_by_digest(home: &ManifestPlace, digest: [u8; 32]) -> Result<Option<M
         }
     }
     Ok(None)
+}
+
+/// Visits the manifest at `home` and each that is set aside there, apart from the one with this digest.
+pub fn visit_all(
+    home: &ManifestPlace,
+    digest: [u8; 32],
+    mut visit: impl FnMut(&ManifestPlace, &Manifest) -> Result<()>,
+) -> Result<()> {
+    let mut seen = HashSet::from([set_aside_extension(digest)]);
+    // An `index` may meanwhile move a manifest from its suffix to `home`, and another one back.
+    for is_aside in [true, false, true] {
+        let starts = if is_aside { home.digests_set_aside()? } else { Vec::new() };
+        let extensions = starts.into_iter().map(|it| Some(format!("{:016x}", u64::from_be_bytes(it))));
+        for extension in extensions.chain((!is_aside).then_some(None)) {
+            if extension.as_ref().is_some_and(|it| seen.contains(it)) {
+                continue;
+            }
+            let place = extension.as_ref().map_or_else(|| home.clone(), |it| home.beside(it));
+            let manifest = match place.open_privately() {
+                Err(error) if error.is_transient() || error.is_denied() => return Err(error.into()),
+                Err(_) => continue,
+                Ok(manifest) => manifest,
+            };
+            // The manifests of a mixture's sources have such names too.
+            let own = set_aside_extension(manifest.digest());
+            if extension.is_none_or(|it| it == own) && !manifest.is_view() && seen.insert(own) {
+                visit(&place, &manifest)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn at_hand(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Option<TakenSamples> {

@@ -8,6 +8,6 @@
 
 **Fix.** It always looks again, and follows again if other manifests now have more takedowns than it began to follow. Its own repeats do not count. Where nothing has changed, that costs one look at the files (not timed).
 
-**Left,** by reading and not shown. A takedown that is written on the former manifest after that look, or an `index` that is killed just before it, needs another `index`.
+A takedown after that look, or an `index` that was killed just before it, was [fixed later](a-takedown-missed-the-other-manifests.md).
 
 **Test.** `test_a_takedown_that_is_made_while_index_follows_another_is_followed_too` in `tests/test_same_sample.py`.

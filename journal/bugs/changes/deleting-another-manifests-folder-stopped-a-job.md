@@ -1,11 +1,11 @@
 # Deleting another manifest's folder stopped a job
 
-**Found by** a tester. **It is open.**
+**Found by** a tester.
 
 **How it showed.** A job's link led to its manifest, to a copy of a later one, and to a third. The job went on at the first. When the copy was deleted, it waited.
 
 **Cause.** `Course::places` takes as home the last place that is not foreign. The deleted one is now bare, as is a share that is not mounted.
 
-**No fix was built.** A place that was passed over could move to the trail's front. But the trail's order also says where takedowns and changes are written, so that needs testing of its own.
+**Fix.** A look that finds the job's manifest at an earlier place moves that to the trail's end. So the trail has the order in which the files were already written.
 
-**Test,** expected to fail: `tests/test_links.py::test_a_job_goes_on_once_a_place_that_never_had_its_manifest_is_deleted`.
+**Test.** `tests/test_links.py::test_a_job_goes_on_once_a_place_that_never_had_its_manifest_is_deleted`.

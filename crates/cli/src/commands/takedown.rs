@@ -38,7 +38,7 @@ pub struct Args {
     /// A file with one key a line, bare or as `reshuffle slice` prints it, or Parquet with a column `key`
     #[arg(long, value_name = "FILE")]
     keys: PathBuf,
-    /// Where the samples are. Only a manifest that 0.3.0 or earlier began needs it, and only if an error asks
+    /// Where the samples are. It is needed only if an error asks for it
     #[arg(long, value_parser = flags::location())]
     corpus: Option<Location>,
     /// In place of --corpus: each of the manifest's sources
@@ -56,7 +56,7 @@ pub fn run(Args { manifest: place, keys, corpus, source, no_wait }: Args) -> Res
     let mut list = KeyList::open("--keys", &keys)?;
     let mut listed = HashMap::new();
     let after_tabs = read_distinct_keys(&mut list, &mut listed)?;
-    let (place, whole) = open(place)?;
+    let (place, whole, is_added) = open(place)?;
     if matches!(place.home()?, ManifestPlace::Path(path) if is_a_working_copy(&path)) {
         bail!(Refused(format!(
             "{place} is only a copy, in the cache or in a job's folder, where no job looks for takedowns; give the \
@@ -66,13 +66,19 @@ pub fn run(Args { manifest: place, keys, corpus, source, no_wait }: Args) -> Res
     let manifests = JobManifests::new(whole.clone(), None, None);
     manifests.rule_out_keys_after_tabs(&list, after_tabs)?;
     let samples = find(&manifests, listed, &list)?;
-    learn_missing_hashes(&whole, &samples, corpus, source)?;
+    let mixture = || Sources::new(source.clone()).map(Location::Mixture).map_err(|line| anyhow!(line));
+    let corpus = if corpus.is_none() && !source.is_empty() { Some(mixture()?) } else { corpus };
+    learn_missing_hashes(&whole, &samples, corpus.as_ref())?;
     let mut takedowns = Takedowns::read(&place)?;
     check_copies(&whole, &takedowns.other_copies(&whole, &samples)?, &list)?;
     let new = takedowns.add(&whole, &samples).map_err(|error| match error.is::<Refused>() {
         true => error,
         false => Unconfirmed(format!("{error:#}")).into(),
     })?;
+    if !is_added {
+        carry_over(&mut takedowns, &whole, &samples, corpus.as_ref())
+            .map_err(|error| Unconfirmed(format!("it is written, but {error:#}")))?;
+    }
     let seconds = HEARD_WITHIN.as_secs();
     if no_wait {
         logging::warning(&format!("running jobs may not have heard of it yet; all will have in {seconds} s"));
@@ -89,25 +95,39 @@ pub fn run(Args { manifest: place, keys, corpus, source, no_wait }: Args) -> Res
     Ok(())
 }
 
-/// The place beside which jobs look for takedowns, and the manifest that has the keys. That of an added source lies
-/// beside its job's.
-fn open(place: ManifestPlace) -> Result<(ManifestPlace, Manifest)> {
+/// Finds the rows in the place's other manifests, on which jobs may run too.
+fn carry_over(
+    takedowns: &mut Takedowns,
+    whole: &Manifest,
+    samples: &SampleSet,
+    corpus: Option<&Location>,
+) -> Result<()> {
+    for (other, path) in takedowns.carry_over(whole, samples, corpus)? {
+        let file = quoted(&path);
+        let doubt =
+            format!("{other} may have these rows under other keys, which only reading {file} can show");
+        ensure!(corpus.is_some(), "{doubt}; repeat this with the manifest's --corpus, or each --source");
+        logging::warning(&format!(
+            "{doubt}, and the corpus no longer has that; if it has them, take them down from it too"
+        ));
+    }
+    Ok(())
+}
+
+/// The place beside which jobs look for takedowns, the manifest that has the keys, and whether that is of an added source.
+/// Such a one lies beside its job's.
+fn open(place: ManifestPlace) -> Result<(ManifestPlace, Manifest, bool)> {
     let whole = place.check_kind(None, place.open_privately()?)?;
     let (names, ending) = ([place.to_string(), place.home()?.to_string()], added_extension(whole.digest()));
     let first = names.iter().find_map(|it| it.strip_suffix(&ending)?.strip_suffix('.'));
     Ok(match first.and_then(ManifestPlace::recorded_as) {
-        Some(first) => (first, whole.added_as(NO_NAME)),
-        None => (place, whole),
+        Some(first) => (first, whole.added_as(NO_NAME), true),
+        None => (place, whole, false),
     })
 }
 
 /// Reads the samples that an old manifest could not find again under another key.
-fn learn_missing_hashes(
-    whole: &Manifest,
-    samples: &SampleSet,
-    corpus: Option<Location>,
-    sources: Vec<NamedSource>,
-) -> Result<()> {
+fn learn_missing_hashes(whole: &Manifest, samples: &SampleSet, corpus: Option<&Location>) -> Result<()> {
     let ids = whole.lacking_hashes_for(samples)?;
     let (mut read, mut unread) = (Vec::new(), Vec::new());
     for (&id, cached) in ids.iter().zip(whole.read_from_the_cache(&ids)) {
@@ -117,16 +137,14 @@ fn learn_missing_hashes(
         }
     }
     if let Some(first) = unread.first() {
-        ensure!(
-            corpus.is_some() || !sources.is_empty(),
+        let corpus = corpus.ok_or_else(|| {
             Refused(format!(
                 "0.3.0 or earlier began this manifest, so samples such as {} must be read to be known under other keys; \
                  give its --corpus, or each --source",
                 quoted(first)
             ))
-        );
-        let mixture = || Sources::new(sources).map(Location::Mixture).map_err(|line| anyhow!(line));
-        let mut inspector = Inspector::with_manifest(&corpus.map_or_else(mixture, Ok)?, whole, None)?;
+        })?;
+        let mut inspector = Inspector::with_manifest(corpus, whole, None)?;
         // In this order few files are read twice.
         unread.sort_by_key(|key| {
             (

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Change, CorpusError, Format, IndexStage, Manifest,
-    doubt::{Doubt, DoubtKind},
+    doubt::Doubt,
     file_kind::{FileKind, folder_of},
     filter::Filter,
     formats::{Context, Conversions, Encoding, Excluded, Extent, Input, Partitioning, conversion_hash},
@@ -118,10 +118,8 @@ fn index_after(indexing: Indexing, old: Option<Manifest>) -> Result<Manifest, Co
     unmatched.retain(|glob| !options.inherited.contains(glob) && exclude.unmatched().any(|it| it == glob));
     // The glob of a job that has begun is no typo, and the job cannot drop it when what it matched is deleted.
     let has_begun = options.has_begun || !options.refresh && old.is_some();
-    let may_match = selection.exclude.len() > unmatched.len();
-    if !has_begun && let Some(doubt) = find_unmatched(source, &unmatched, may_match)? {
-        options.raise(Some(&doubt))?;
-        tracing::warn!("going on under --trust-corpus, though {}", doubt.describe());
+    if !has_begun {
+        refuse_unmatched(source, &unmatched, selection.exclude.len() > unmatched.len())?;
     }
     later.refuse_held_out()?;
     let classes = classes::of(&files, selection, &validation);
@@ -395,25 +393,14 @@ pub fn refuse_unmatched(
     globs: &BTreeSet<String>,
     may_match: bool,
 ) -> Result<(), CorpusError> {
-    find_unmatched(source, globs, may_match)?
-        .map_or(Ok(()), |it| Err(CorpusError::unusable(it.name, it.problem, "correct the glob, or drop it")))
-}
-
-/// The first of these `--exclude` globs that matches nothing. One that `may_match` is looked for in the whole corpus,
-/// also inside folders that other globs leave out.
-fn find_unmatched(
-    source: &dyn Source,
-    globs: &BTreeSet<String>,
-    may_match: bool,
-) -> Result<Option<Doubt>, CorpusError> {
     let search = Filter::new("--exclude", globs)?.into_search();
     if may_match && !globs.is_empty() {
         source.list(&search, &|_| {})?;
     }
-    let Some(glob) = search.unmatched().next() else { return Ok(None) };
+    let Some(glob) = search.unmatched().next() else { return Ok(()) };
     let name = format!("--exclude '{}'", printable(glob.as_bytes()));
     let problem = format!("matches nothing in {}", source.location());
-    Ok(Some(Doubt::new(DoubtKind::Unmatched, name, problem)))
+    Err(CorpusError::unusable(name, problem, "correct the glob, or drop it"))
 }
 
 /// The files of an earlier manifest. A refresh takes none that would now be divided or compressed otherwise.

@@ -50,7 +50,7 @@ pub fn index(
 }
 
 /// As [`index`], but a new manifest replaces the one at `path` only once `prepare` has succeeded with it. That one is set
-/// aside.
+/// aside. So is a new one of rows until it is in place, so that a takedown which `prepare` has not seen can see it.
 pub fn index_with_a_draft<E: From<CorpusError>>(
     location: &Location,
     path: &Path,
@@ -71,11 +71,41 @@ pub fn index_with_a_draft<E: From<CorpusError>>(
         fs::File::open(folder).and_then(|it| it.sync_all()).map_err(&failed)?;
         Manifest::open(path)
     };
-    let former = Manifest::open(path).ok().map(|it| set_aside_path(&draft, it.digest()));
-    let made = index(location, &draft, options, progress).map_err(E::from);
-    let outcome = made.and_then(|it| prepare(&it)).and_then(|()| Ok(setting_aside(path, replace)?));
+    let former = Manifest::open(path).ok().map(|it| it.digest());
+    let publish = || -> Result<Manifest, E> {
+        move_parts(location, &options.selection, path, &draft);
+        let made = index(location, &draft, options, progress);
+        move_parts(location, &options.selection, &draft, path);
+        let made = made?;
+        let aside = set_aside_path(path, made.digest());
+        let is_announced =
+            made.has_rows() && former != Some(made.digest()) && Manifest::open(&aside).is_err();
+        if is_announced {
+            _ = fs::remove_file(&aside);
+            let copy = |_| reshuffle_folder::copy(&draft, &aside)?.sync_all();
+            fs::hard_link(&draft, &aside).or_else(copy).map_err(&failed)?;
+        }
+        prepare(&made)?;
+        let published = setting_aside(path, replace)?;
+        if is_announced {
+            _ = fs::remove_file(&aside);
+        }
+        Ok(published)
+    };
+    let (outcome, former) = (publish(), former.map(|it| set_aside_path(&draft, it)));
     former.into_iter().chain([beside(&draft, ".lock"), draft.clone()]).for_each(|it| _ = fs::remove_file(it));
     outcome
+}
+
+/// The manifests of a mixture's sources only spare those a second reading.
+fn move_parts(location: &Location, selection: &Selection, from: &Path, to: &Path) {
+    let Location::Mixture(sources) = location else { return };
+    for source in sources.iter() {
+        let [from, to] =
+            [from, to].map(|it| path_of_part(it, source, &sources.selection_for(source, selection)));
+        _ = fs::rename(&from, to);
+        _ = fs::remove_file(beside(&from, ".lock"));
+    }
 }
 
 fn doubts(manifest: &Manifest) -> impl Iterator<Item = &Doubt> {

@@ -1,6 +1,8 @@
 //! Finds the taken-down rows that no hash and no unchanged file ties to a manifest, since that reads its files in
 //! another way. Such a file is read once more, the former way. See journal/one-test-for-the-same-sample.md.
 
+use std::{collections::BTreeSet, sync::Mutex};
+
 use rayon::prelude::*;
 use reshuffle_plan::{SampleId, grid::SampleSet};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -19,9 +21,32 @@ use crate::{
 
 /// A corpus, with the manifest that it has `now` and a `former` one.
 pub struct Rereading<'a> {
-    pub corpus: &'a Location,
+    pub corpus: Option<&'a Location>,
+    /// Collects the files that the corpus no longer has, or all if there is no corpus. Without it, those are errors.
+    pub unread: Option<&'a Unread>,
     pub now: &'a Samples<'a>,
     pub former: &'a Samples<'a>,
+}
+
+#[derive(Default)]
+pub struct Unread(Mutex<BTreeSet<(Option<String>, Vec<u8>)>>);
+
+impl Unread {
+    fn note(&self, row: &Row) {
+        self.0.lock().unwrap().insert(Self::name_of(row));
+    }
+
+    pub fn has_the_file_of(&self, row: &Row) -> bool {
+        self.0.lock().unwrap().contains(&Self::name_of(row))
+    }
+
+    pub fn first_path(self) -> Option<Vec<u8>> {
+        self.0.into_inner().unwrap().pop_first().map(|it| it.1)
+    }
+
+    fn name_of(row: &Row) -> (Option<String>, Vec<u8>) {
+        (row.source.map(String::from), row.file.file.path.clone())
+    }
 }
 
 /// A sample of the former manifest, and the same one now.
@@ -62,26 +87,40 @@ impl<'a> Rereading<'a> {
         taken: &[Traits<'a>],
         down: &SampleSet,
     ) -> Result<Vec<Pair<'a>>, CorpusError> {
-        let (now, former) = (self.now, self.former);
         let mut kept = FxHashSet::default();
-        for sample in now.with_ids(down)? {
+        for sample in self.now.with_ids(down)? {
             kept.extend(sample.row.map(|it| (it.place, sample.bytes())));
         }
+        let is_kept = |it: &Traits| it.row.is_some_and(|row| kept.contains(&(row.place, it.bytes())));
+        self.renamed_among(&Vec::from_iter(taken.iter().copied().filter(|it| !is_kept(it))), &|id| {
+            !down.has(id)
+        })
+    }
+
+    /// The samples that are wanted, and are these former `rows` in a file with another name or time.
+    pub fn renamed_among(
+        &self,
+        rows: &[Traits<'a>],
+        is_wanted: &(dyn Fn(SampleId) -> bool + Sync),
+    ) -> Result<Vec<Pair<'a>>, CorpusError> {
+        let (now, former) = (self.now, self.former);
         let mut lost = FxHashMap::<_, Vec<_>>::default();
-        for (row, sample) in taken.iter().filter_map(|it| Some((it.row?, it))) {
-            if !kept.contains(&(row.place, sample.bytes())) && !now.has_the_file_of(&row) {
+        for (row, sample) in rows.iter().filter_map(|it| Some((it.row?, it))) {
+            if !now.has_the_file_of(&row) {
                 lost.entry(row.place).or_default().push((row, *sample));
             }
         }
         let is_in_question = |row: Row| lost.contains_key(&row.place) && !former.has_the_file_of(&row);
         let (ids, mut pairs) = (if lost.is_empty() { 0..0 } else { now.all_ids() }, FxHashMap::default());
-        for sample in now.matching(ids, |it, _| it.row.is_some_and(is_in_question) && !down.has(it.id))? {
+        for sample in now.matching(ids, |it, _| it.row.is_some_and(is_in_question) && is_wanted(it.id))? {
             let new = sample.row.expect("only rows are in question");
             for &(old, was) in lost[&new.place].iter().filter(|it| it.0.is_read_unlike(&new)) {
                 let pair = pairs.entry((old.file_id(), new.file_id()));
                 pair.or_insert((new, Vec::new())).1.push((was, sample));
             }
         }
+        let gone = self.gone_among(pairs.values().map(|it| it.0))?;
+        pairs.retain(|ids, _| !gone.contains(&ids.1));
         let same = self.giving_the_rows_of(Vec::from_iter(pairs.iter().map(|(ids, it)| (ids.0, it.0))))?;
         let with_other_names = same.iter().filter(|it| it.0 != it.1.file_id());
         let twins = self.giving_the_rows_of(with_other_names.map(|it| (it.1.file_id(), it.1)).collect())?;
@@ -105,6 +144,8 @@ impl<'a> Rereading<'a> {
                 by_file.entry(row.file_id()).or_insert((row, FxHashMap::default())).1.insert(row.place, id);
             }
         }
+        let gone = self.gone_among(by_file.values().map(|it| it.0))?;
+        by_file.retain(|id, _| !gone.contains(id));
         let found = by_file.into_par_iter().map(|(_, (row, ids))| {
             let mut found = Vec::new();
             for way in ways.values() {
@@ -116,6 +157,21 @@ impl<'a> Rereading<'a> {
             Ok(found)
         });
         Ok(found.collect::<Result<Vec<_>, CorpusError>>()?.concat())
+    }
+
+    /// Notes the files of these rows that the corpus no longer has. Another may have taken the name of one.
+    fn gone_among<'p>(
+        &self,
+        rows: impl Iterator<Item = Row<'p>>,
+    ) -> Result<FxHashSet<FileId<'p>>, CorpusError> {
+        let Some(unread) = self.unread else { return Ok(FxHashSet::default()) };
+        let mut gone = FxHashMap::from_iter(rows.map(|it| (it.file_id(), it)));
+        let as_indexed = Rereading { former: self.now, ..*self };
+        for (id, _) in as_indexed.giving_the_rows_of(gone.clone().into_iter().collect())? {
+            gone.remove(&id);
+        }
+        gone.values().for_each(|it| unread.note(it));
+        Ok(gone.into_keys().collect())
     }
 
     /// The pairs in which the row's file gives just the rows of the former file, when it is read in that one's place.
@@ -157,10 +213,10 @@ impl<'a> Rereading<'a> {
         goes_on: &mut (dyn FnMut(u64, [u64; 2]) -> bool + Send),
     ) -> Result<bool, CorpusError> {
         let location = match self.corpus {
-            Location::Mixture(all) => {
+            Some(Location::Mixture(all)) => {
                 all.iter().find(|it| Some(it.name()) == row.source).map(|it| &it.location)
             }
-            one => Some(one),
+            one => one,
         };
         let Some(Storage::Files(source)) = location.map(|it| connect(it, Patience::Waits)).transpose()?
         else {
@@ -178,6 +234,10 @@ impl<'a> Rereading<'a> {
         });
         match outcome {
             _ if is_stopped => Ok(false),
+            Err(CorpusError::Changed { .. }) if self.unread.is_some() => {
+                self.unread.iter().for_each(|it| it.note(&row));
+                Ok(false)
+            }
             // The former file could be read that way, so a sound one that cannot is another.
             Err(error @ CorpusError::Unusable { .. }) if !error.is_denied() => {
                 let own = Input::new(&*source, &row.file.file, &meter);

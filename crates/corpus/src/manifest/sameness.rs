@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use reshuffle_plan::{SampleId, grid::SampleSet};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use twox_hash::XxHash3_64;
 
 use super::{
@@ -147,9 +147,30 @@ impl<'a> Samples<'a> {
 
     /// Whether it has the row's file, unchanged and in the same source. The row may be of another manifest.
     pub fn has_the_file_of(&self, row: &Row) -> bool {
-        let File { path, stamp, .. } = &row.file.file;
-        let mut sources = self.spans.iter().filter(|it| it.0.source == row.source);
+        self.has(row.source, &row.file.file)
+    }
+
+    fn has(&self, source: Option<&str>, File { path, stamp, .. }: &File) -> bool {
+        let mut sources = self.spans.iter().filter(|it| it.0.source == source);
         sources.any(|it| it.1.get(&path[..]).is_some_and(|it| it.0.file.stamp == *stamp))
+    }
+
+    /// Whether it has a file that the `other` lacks, and reads one of the size of one of these `rows`' in another way. If not,
+    /// reading can tie none of its samples to them.
+    pub fn may_need_reading(&self, other: &Samples, rows: &[Traits]) -> bool {
+        let mut readings = FxHashMap::<_, FxHashSet<_>>::default();
+        for row in rows.iter().filter_map(|it| it.row) {
+            readings.entry(row.file.file.stamp.bytes).or_default().insert(row.reading);
+        }
+        let files = || self.spans.iter().flat_map(|(span, rows)| rows.values().map(|it| (span.source, it)));
+        let is_read_unlike = |(file, reading): &(&StagedFile, u64)| {
+            readings.get(&file.file.stamp.bytes).is_some_and(|it| it.iter().any(|it| it != reading))
+        };
+        files().any(|it| is_read_unlike(it.1)) && files().any(|(source, it)| !other.has(source, &it.0.file))
+    }
+
+    pub fn training_ids(&self) -> Range<u64> {
+        0..self.whole.sizes().samples()
     }
 
     pub fn all_ids(&self) -> Range<u64> {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     read::Manifest,
-    rereading::Rereading,
+    rereading::{Rereading, Unread},
     sameness::{Likeness, Samples, Traits},
 };
 use crate::{CorpusError, Location};
@@ -270,9 +270,11 @@ impl Takedown {
         let owns =
             digests.into_iter().filter(|&it| it != whole.digest()).filter_map(|it| open(it).transpose());
         let owns = owns.collect::<Result<Vec<_>, _>>()?;
+        let (corpus, unread) = (Some(corpus), None);
         let (last, mut unproven) = (before.map(|(it, down)| (Samples::of(it), down)), Vec::new());
         if let Some((former, were_down)) = &last {
-            let (rereading, rows) = (Rereading { corpus, now: &now, former }, former.with_ids(were_down)?);
+            let (rereading, rows) =
+                (Rereading { corpus, unread, now: &now, former }, former.with_ids(were_down)?);
             let again =
                 [rereading.in_unchanged_files(&rows, down)?, rereading.in_renamed_files(&rows, down)?]
                     .concat();
@@ -293,24 +295,55 @@ impl Takedown {
         }
         for own in &owns {
             let former = Samples::of(own);
-            let (rereading, taken) =
-                (Rereading { corpus, now: &now, former: &former }, Self::all_taken(takedowns, own, &former)?);
+            let (rereading, taken) = (
+                Rereading { corpus, unread, now: &now, former: &former },
+                Self::all_taken(takedowns, own, &former)?,
+            );
             let renamed =
                 rereading.in_renamed_files(&Vec::from_iter(taken.iter().filter_map(|it| it.traits)), down)?;
             found.extend(renamed.iter().map(|it| it.1.id));
-            let named = named_among(&taken);
-            let Some(first) = named.iter().find_map(|it| it.row) else { continue };
-            let marked = FxHashSet::from_iter(named.iter().flat_map(Traits::hashes));
             let settled = SampleSet::from_iter(down.iter().chain(&found).copied());
-            let mut known = now.with_ids(&settled)?;
-            known.retain(|it| !it.hashes().any(|it| marked.contains(&it)));
-            known.retain(|it| it.row.is_some_and(|it| it.is_read_unlike(&first)));
-            let mut alike =
-                [with_hashes_of(&known, &now, 0..whole.sizes().samples())?, unproven.clone()].concat();
-            alike.retain(|it| !settled.has(it.id));
-            found.extend(rereading.copies_among(&alike, &named)?);
+            found.extend(copies_by_reading(&rereading, &taken, &settled, &unproven)?);
         }
         Ok(found.into_iter().collect())
+    }
+
+    /// As [`Self::find_by_reading`], for this takedown of its `own` manifest, in an `other` one that is earlier or later.
+    /// With the samples comes the path of a file that would tell more, and that
+    /// the `corpus` lacks.
+    pub fn read_into(
+        &self,
+        own: &Manifest,
+        other: &Manifest,
+        corpus: Option<&Location>,
+    ) -> Result<(SampleSet, Option<Vec<u8>>), CorpusError> {
+        let (ours, theirs) = (Samples::of(own), Samples::of(other));
+        let taken = self.taken(0, Some(&ours))?;
+        let rows = Vec::from_iter(taken.iter().filter_map(|it| it.traits));
+        if !theirs.may_need_reading(&ours, &rows) {
+            return Ok(Default::default());
+        }
+        let known = Self::find_all(&[self], other, &|_| Ok(Some(own.clone())))?.remove(0);
+        // A job stops by itself over a sample that may have been rewritten, so that needs no corpus.
+        let settled = SampleSet::union(
+            [&known.samples].into_iter().chain(corpus.is_none().then_some(&known.rewritten)),
+        );
+        let (gone, unread) = (Unread::default(), Unread::default());
+        let forth = Rereading { corpus, unread: Some(&gone), now: &theirs, former: &ours };
+        let mut found = Vec::from_iter(forth.in_renamed_files(&rows, &settled)?.iter().map(|it| it.1.id));
+        // A file that has been renamed since is read under the name that it has here.
+        let places = FxHashSet::from_iter(rows.iter().filter_map(|it| Some(it.row?.place)));
+        let orphans = theirs.matching(theirs.all_ids(), |it, _| {
+            it.row.is_some_and(|it| places.contains(&it.place) && gone.has_the_file_of(&it))
+                && !settled.has(it.id)
+        })?;
+        let back = Rereading { corpus, unread: Some(&unread), now: &ours, former: &theirs };
+        found.extend(back.renamed_among(&orphans, &|id| self.samples.has(id))?.iter().map(|it| it.0.id));
+        let settled = SampleSet::from_iter(settled.iter().chain(&found).copied());
+        let down = SampleSet::from_iter(known.samples.iter().chain(&found).copied());
+        let copies = copies_by_reading(&Rereading { unread: Some(&unread), ..forth }, &taken, &down, &[])?;
+        found.extend(copies.into_iter().filter(|&id| !settled.has(id)));
+        Ok((found.into_iter().collect(), unread.first_path()))
     }
 
     /// Of all takedowns that were made on this manifest.
@@ -382,6 +415,25 @@ impl Takedown {
         };
         bytes.as_chunks().0.as_chunks().0.iter().map(mark).collect()
     }
+}
+
+/// The copies of `taken` rows that are not `down`. They are sought among the samples that now look like one that is down, and
+/// among these `others`.
+fn copies_by_reading(
+    rereading: &Rereading,
+    taken: &[Taken],
+    down: &SampleSet,
+    others: &[Traits],
+) -> Result<Vec<SampleId>, CorpusError> {
+    let (now, named) = (rereading.now, named_among(taken));
+    let Some(first) = named.iter().find_map(|it| it.row) else { return Ok(Vec::new()) };
+    let marked = FxHashSet::from_iter(named.iter().flat_map(Traits::hashes));
+    let mut known = now.with_ids(down)?;
+    known.retain(|it| !it.hashes().any(|it| marked.contains(&it)));
+    known.retain(|it| it.row.is_some_and(|it| it.is_read_unlike(&first)));
+    let mut alike = [with_hashes_of(&known, now, now.training_ids())?, others.into()].concat();
+    alike.retain(|it| !down.has(it.id));
+    rereading.copies_among(&alike, &named)
 }
 
 fn named_among<'a>(taken: &[Taken<'a>]) -> Vec<Traits<'a>> {
