@@ -423,7 +423,14 @@ def losses_over_tokens(up, tmp_path, kind):
     class Own(torch.nn.Embedding):
         def forward(self, input_ids, labels, ends=None):
             logits = 3 * super().forward(input_ids)[:, :-1]
-            return {"loss": torch.nn.CrossEntropyLoss()(logits.flatten(0, 1), labels[:, 1:].flatten())}
+            logits, labels = logits.flatten(0, 1), labels[:, 1:].flatten()
+            loss = torch.nn.CrossEntropyLoss()(logits, labels)
+            z_loss = logits[:, 0].square() * (labels != -100) / (labels != -100).sum()
+            if kind == "added":
+                loss = 1e-2 * self.weight.square().mean() + loss + 0.1 * z_loss.sum()
+            if kind == "by hand":
+                loss = z_loss.sum()
+            return {"loss": loss}
 
     def collate(numbers):
         rows = [torch.arange(3, 6 + 2 * it) for it in numbers]
@@ -447,14 +454,34 @@ def losses_over_tokens(up, tmp_path, kind):
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("kind", ["own", "bart", "flattened"])
+@pytest.mark.parametrize("kind", ["own", "bart", "flattened", "compiled", "added"])
 def test_the_trainers_loss_is_over_all_tokens_whether_or_not_a_model_shifts_them(up, corpus, tmp_path, kind):
     loss, exact = losses_over_tokens(up, tmp_path, kind)
     assert loss == exact
 
 
+@pytest.mark.parametrize(
+    ("total", "count"),
+    [
+        (lambda tokens, rows, other: sum([other, tokens, 1]), 5),
+        (lambda tokens, rows, other: other.add_(tokens), 5),
+        (lambda tokens, rows, other: tokens + rows, 99),
+        (lambda tokens, rows, other: tokens.add_(rows), 99),
+        (lambda tokens, rows, other: other + 1, 99),
+    ],
+)
+def test_a_sum_has_the_count_of_its_cross_entropies_if_they_agree(total, count):
+    from reshuffle.transformers._weight import Means
+
+    logits, labels = torch.arange(24.0).view(6, 4).sin(), torch.tensor([0, 1, 2, -100, 3, 0])
+    with (means := Means()).noting(True, has_count=False):
+        tokens, rows = (torch.nn.functional.cross_entropy(logits[:it], labels[:it]) for it in (6, 2))
+        loss = total(tokens, rows, logits.mean())
+    assert means.count_behind(loss, 99) == count
+
+
 @pytest.mark.filterwarnings("ignore")
-def test_the_trainers_loss_is_over_all_tokens_of_a_compiled_model_that_takes_no_count(up, corpus, tmp_path):
-    loss, exact = losses_over_tokens(up, tmp_path, "compiled")
+def test_the_trainers_loss_is_over_all_tokens_if_a_model_takes_that_mean_by_hand(up, corpus, tmp_path):
+    loss, exact = losses_over_tokens(up, tmp_path, "by hand")
     with bug_shows():
         assert loss == exact
