@@ -1,19 +1,23 @@
 """Datasets that outlive the process group among which they divide their samples."""
 
 import copy
+import os
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, islice, product
 from unittest.mock import patch
 
 import pytest
 import torch.distributed as dist
+from torch.multiprocessing import ProcessRaisedException
 from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, run_group, write_corpus
+from open_bugs import bug_shows
 from reshuffle.torch import Dataset, EpochLoader, Stream, ValidationDataset, ValidationLoader, _counts
 from reshuffle.torch._group import from_all_ranks
 from test_replicas import key_of, train, with_validation
+from test_validation import write_split
 
 FORK = {"num_workers": 1, "multiprocessing_context": "fork"}
 
@@ -134,6 +138,111 @@ def test_a_loader_from_before_the_process_group_takes_its_rank_from_that(up, tmp
     keys = sorted(write_corpus(tmp_path / "even", 96, 200))
     socket = up(1, corpus=tmp_path / "even").socket("w0")
     run_group(tmp_path, partial(learn_the_ranks_late, tmp_path, keys, load, batches), [socket] * 2)
+
+
+def ask_before_the_group(folder, keys, rank, socket):
+    """No variable names the local ranks, as under `mp.spawn`."""
+    questions = [EpochLoader.next_pass_length, EpochLoader.peek, lambda it: next(iter(it))]
+    sequels = [lambda it: it.set_epoch(0), EpochLoader.gather, lambda _: None]
+    for number, (ask, then) in enumerate(product(questions, sequels)):
+        leave_group()
+        (loader := EpochLoader(DataLoader(dataset_at(socket), 4))).set_epoch(0)
+        ask(loader)
+        join(folder, f"late{number}", rank, 2)
+        then(loader)
+        trained = []
+        for count, batch in enumerate(loader, 1):
+            trained += batch
+            loader.commit(count)
+        assert sorted(chain(*from_all_ranks(trained))) == keys
+
+
+def test_a_loader_that_was_asked_before_the_process_group_divides_its_first_epoch(up, tmp_path):
+    keys = sorted(write_corpus(tmp_path / "even", 96, 200))
+    socket = up(1, corpus=tmp_path / "even").socket("w0")
+    run_group(tmp_path, partial(ask_before_the_group, tmp_path, keys), [socket] * 2)
+
+
+def read_on_after_the_group(folder, rank, socket):
+    leave_group()
+    (dataset := dataset_at(socket)).set_epoch(0)
+    begun = [iter(EpochLoader(DataLoader(dataset_at(socket), 4))), iter(Stream(dataset_at(socket)))]
+    list(map(next, begun))
+    join(folder, "late", rank, 2)
+    assert next(iter(DataLoader(dataset, 4))) == [dataset[it] for it in range(4)]
+    for reader in DataLoader(dataset, 4), DataLoader(dataset, 4, **FORK), dataset, *begun:
+        with pytest.raises(reshuffle.Error, match=r"init_process_group\(\)"):
+            list(islice(reader, 20))
+    dataset.set_epoch(0)
+    assert len(list(DataLoader(dataset, 4))) == 12
+
+
+def test_an_epoch_from_before_the_process_group_is_not_read_whole_by_every_rank(up, tmp_path):
+    write_corpus(tmp_path / "even", 96, 200)
+    socket = up(1, corpus=tmp_path / "even").socket("w0")
+    run_group(tmp_path, partial(read_on_after_the_group, tmp_path), [socket] * 2)
+
+
+def start_processes_before_the_group(folder, keys, method, rank, socket):
+    leave_group()
+    options = {"num_workers": 1, "multiprocessing_context": method, "persistent_workers": True}
+    training = DataLoader(dataset_at(socket), 4, **options)
+    training.dataset.set_epoch(0)
+    plain, wrapped = (DataLoader(ValidationDataset(socket, transform=key_of), 4, **options) for _ in range(2))
+    held_out, wrapped = sorted(plain.dataset.part.keys), ValidationLoader(wrapped)
+    for loader in training, plain, wrapped:
+        next(iter(loader))
+    join(folder, "late", rank, 2)
+    with pytest.raises(reshuffle.Error, match="made before the process group"):
+        list(wrapped)
+    training.dataset.set_epoch(0)
+    for loader, whole in (training, keys), (plain, held_out), (wrapped, held_out):
+        assert sorted(chain(*from_all_ranks(list(chain(*loader))))) == whole
+    split = EpochLoader(training, dp_rank=0)
+    split.set_epoch(0)
+    assert sorted(train(split)) == keys
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_persistent_processes_follow_the_ranks_that_their_dataset_learns_later(up, tmp_path, method):
+    keys = sorted(write_corpus(tmp_path / "even", 96, 200))
+    write_split(tmp_path / "even", 16)
+    socket = up(1, "--validation", "val", corpus=tmp_path / "even").socket("w0")
+    run_group(tmp_path, partial(start_processes_before_the_group, tmp_path, keys, method), [socket] * 2)
+
+
+def swap_the_dp_ranks_in_a_restart(folder, read, rank, socket):
+    """The store outlasts the group, as torchrun's does."""
+    store = dist.FileStore(str(folder / "store"), 2)
+    os.environ.update(LOCAL_RANK=str(rank), LOCAL_WORLD_SIZE="2")
+    for attempt, dp_rank in enumerate([rank, 1 - rank]):
+        leave_group()
+        loader = read(socket, dp_rank)
+        join(folder, f"attempt{attempt}", rank, 2)
+        with patch.object(dist.distributed_c10d, "_get_default_store", lambda: store):
+            assert list(loader)
+
+
+def training_as(socket, dp_rank):
+    (loader := EpochLoader(DataLoader(dataset_at(socket), 4), dp_rank=dp_rank)).set_epoch(0)
+    return loader
+
+
+def validation_as(socket, dp_rank):
+    return ValidationLoader(DataLoader(ValidationDataset(socket), 4), dp_rank=dp_rank)
+
+
+def test_an_early_loader_is_not_refused_for_a_dp_rank_from_before_a_restart(up, tmp_path):
+    run_group(
+        tmp_path, partial(swap_the_dp_ranks_in_a_restart, tmp_path, training_as), [up(1).socket("w0")] * 2
+    )
+
+
+def test_an_early_validation_is_not_refused_for_a_dp_rank_from_before_a_restart(up, corpus, tmp_path):
+    write_split(tmp_path / "corpus", 16)
+    socket = up(1, "--validation", "val").socket("w0")
+    with bug_shows(ProcessRaisedException, saying="both have dp_rank"):
+        run_group(tmp_path, partial(swap_the_dp_ranks_in_a_restart, tmp_path, validation_as), [socket] * 2)
 
 
 def training_calls(socket):

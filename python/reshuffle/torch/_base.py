@@ -3,10 +3,11 @@
 import logging
 import os
 import time
+import uuid
 import weakref
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import torch.distributed as dist
 import torch.utils.data
@@ -15,6 +16,7 @@ from reshuffle import Error, Job, Timeout, Unreachable, Worker, connect
 from reshuffle._worker import socket_path
 from reshuffle.torch._bad_samples import BadSamples, attempt_each
 from reshuffle.torch._group import KnownGroup, has_process_group
+from reshuffle.torch._later_ranks import LaterRanks
 from reshuffle.torch._losses import note_earlier_losses, note_workers
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import EarlyRank, Replica
@@ -54,6 +56,24 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         self._ranks = Ranks(*local) if local else Ranks.from_environment()
         self._needs_group = local is None
         self._known_group: KnownGroup | None = None
+        self._ranks_key, self._later_ranks = uuid.uuid4().hex, LaterRanks.of_this_process()
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Adds what a dataset that 0.5.0 has pickled lacks."""
+        self.__dict__.update(state)
+        if "_later_ranks" not in state:
+            self._ranks_key, self._later_ranks = uuid.uuid4().hex, LaterRanks.of_this_process()
+
+    def _take_ranks(self, ranks: Ranks) -> None:
+        """Also for the processes that its loaders have started already."""
+        if ranks != self._ranks and torch.utils.data.get_worker_info() is None:
+            self._later_ranks.tell(self._ranks_key, ranks)
+        self._ranks = ranks
+
+    def _follow_trainer(self) -> None:
+        """In a loader's process, takes the ranks that the trainer has learnt since it started this one."""
+        if torch.utils.data.get_worker_info() is not None:
+            self._ranks = self._later_ranks.heard(self._ranks_key) or self._ranks
 
     def _worker(self) -> Worker:
         worker = Worker(self._socket, self._ranks.local_rank, self._ranks.local_ranks)
@@ -66,7 +86,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         if self._needs_group and has_process_group():
             name, job = self._await(Worker.name), self._await_job()
             note_earlier_losses(self._socket)
-            self._ranks = Ranks.from_group(name, job.id, group)
+            self._take_ranks(Ranks.from_group(name, job.id, group))
             self._needs_group, self._known_group = False, KnownGroup.agreed(group)
             note_workers(self._socket, self._ranks.by_worker or ())
             if group is None:
@@ -93,10 +113,11 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         """
         if not (self._needs_group and has_process_group()):
             return False
-        if self._known_group:
+        if self._known_group or self._ranks.by_worker:
             return False
         if ranks := _learnt.get(dist.group.WORLD, {}).get(self._socket):
-            self._ranks, self._known_group = ranks, KnownGroup.present()
+            self._take_ranks(ranks)
+            self._known_group = KnownGroup.present()
         return ranks is None and "LOCAL_WORLD_SIZE" not in os.environ
 
     def _join_replica(self, dp_rank: int | None) -> Replica | None:
@@ -105,7 +126,8 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
             return None
         note_earlier_losses(self._socket)
         if replica := Replica.gather(self._await(Worker.name), dp_rank):
-            self._ranks, self._known_group = replica.ranks, self._known_group or KnownGroup.agreed()
+            self._take_ranks(replica.ranks)
+            self._known_group = self._known_group or KnownGroup.agreed()
             note_workers(self._socket, replica.ranks.by_worker or ())
         return replica
 

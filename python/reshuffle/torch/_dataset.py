@@ -48,7 +48,7 @@ from reshuffle.torch._losses import waits_for_members
 from reshuffle.torch._peeks import Peeks, Request
 from reshuffle.torch._positions import Tail, samples_per_rank
 from reshuffle.torch._private import check_is_only_rank, start_private_job
-from reshuffle.torch._ranks import MembershipWatch, check_launcher_was_seen, check_ranks_agree
+from reshuffle.torch._ranks import MembershipWatch, Ranks, check_launcher_was_seen, check_ranks_agree
 from reshuffle.torch._read_ahead import ReadAhead, checked_threads
 from reshuffle.torch._replicas import Replica
 from reshuffle.torch._rest_or_whole import AskAgain, RestOrWhole
@@ -354,9 +354,13 @@ class Dataset(WorkerDataset[T]):
             check_is_only_rank()
         super()._learn_ranks(group)
 
+    def _take_ranks(self, ranks: Ranks) -> None:
+        super()._take_ranks(ranks)
+        self._checks.guessed_ranks = None
+
     def __setstate__(self, state: dict[str, Any]) -> None:
         """Adds what a dataset that 0.4.0 has pickled lacks, as in a checkpoint's hyperparameters."""
-        self.__dict__.update({"_empty_epochs": EmptyEpochs()} | state)
+        super().__setstate__({"_empty_epochs": EmptyEpochs()} | state)
         if "_bad" not in state:
             self._bad, self._departures = BadSamples("raise", 0), Departures()
             self._known_group = self._private_job = self._peeks = self._to_compare = None
@@ -674,6 +678,7 @@ class Dataset(WorkerDataset[T]):
         self._cursor.set(Cursor(*divmod(part.lease, 2**64), start, part.epoch, self._generation + 1))
         peers = Peers(self._ranks, len(part.members), self._group, self._socket, part.lease)
         self._checks.begin_epoch(peers, view.count_note, self._known_group)
+        self._checks.guessed_ranks = len(part.members) if self._guesses_rank() else None
         if self._discards:
             self._discards.begin(part, view.positions.never_read_from(start))
 
@@ -706,6 +711,7 @@ class Dataset(WorkerDataset[T]):
             self._changes.note(part)
             self._changes.list_drops(part, view.layout.listed)
             self._last_view, self._viewed_at = view, cursor.generation
+        self._follow_trainer()
         if (view.ranks, view.batches) != (self._ranks, self._batches):
             view = self._last_view = replace(view, ranks=self._ranks, batches=self._batches)
         return view

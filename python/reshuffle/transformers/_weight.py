@@ -16,7 +16,9 @@ _ADDITIONS = torch.add, torch.Tensor.add, torch.Tensor.add_
 
 def _uncompiled() -> AbstractContextManager[object]:
     """A compiled model hides its calls. PyTorch can set that aside from 2.6 on."""
-    return torch.compiler.set_stance("force_eager") if hasattr(torch.compiler, "set_stance") else nullcontext()
+    return (
+        torch.compiler.set_stance("force_eager") if hasattr(torch.compiler, "set_stance") else nullcontext()
+    )
 
 
 class Means(TorchFunctionMode):

@@ -7,17 +7,23 @@ from typing import TypeVar
 import torch.distributed as dist
 
 from reshuffle import Error
-from reshuffle.torch._group import KnownGroup, from_all_ranks, has_process_group
+from reshuffle.torch._group import KnownGroup, from_all_ranks, has_more_ranks_than, has_process_group
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._store import Board
 
 T = TypeVar("T")
 
 
+def _made_too_early() -> Error:
+    return Error("this Stream was made before init_process_group(); make it afterwards")
+
+
 class Group:
     """The ranks that read one stream. It is empty if there is no process group. Making one is collective."""
 
     _known: KnownGroup | None = None  # a group that 0.4.0 has pickled lacks it
+    guessed_ranks: int | None = None
+    """How many ranks the stream counts on, if each was only taken for its machine's only one."""
 
     def __init__(self, group: "dist.ProcessGroup | None", worker: str, ranks: Ranks) -> None:
         self._group, self._boards = group, 0
@@ -34,9 +40,11 @@ class Group:
             )
 
     def check(self) -> None:
-        """Raises if the process group has been destroyed or replaced."""
+        """Raises if the process group has been destroyed or replaced, or if a later one has more ranks."""
         if self._known:
             self._known.check()
+        elif has_more_ranks_than(self.guessed_ranks):
+            raise _made_too_early()
 
     def from_all(self, own: T) -> list[T]:
         """Every rank's `own`, in a collective call."""
@@ -46,6 +54,6 @@ class Group:
     def new_board(self) -> Board | None:
         """None if there are no other ranks. Each must call it equally often."""
         if not self.size and has_process_group():
-            raise Error("this Stream was made before init_process_group(); make it afterwards")
+            raise _made_too_early()
         self._boards += 1
         return Board(f"{self._name}/{self._boards}", self.size) if self.size > 1 else None

@@ -86,6 +86,7 @@ class Stream:
             )
         self._rank = rank_name(self._worker, dataset._ranks.local_rank)
         self._group = Group(dataset._group, self._worker, dataset._ranks)
+        self._group.guessed_ranks = len(self._job.members) if dataset._guesses_rank() else None
         self._ledger, self._stand_ins = Ledger(Position(), is_told=False), StandIns()
         self._begin_at(Position(), {}, {})
         ranks = dict(self._layout()).values()

@@ -1,0 +1,40 @@
+"""Tells a loader's processes of ranks that the trainer has learnt since it started them."""
+
+import multiprocessing
+import os
+import weakref
+from typing import Any
+
+from reshuffle.torch._ranks import Ranks
+from reshuffle.torch._shared import SharedLog
+
+_by_process: "weakref.WeakValueDictionary[int, LaterRanks]" = weakref.WeakValueDictionary()
+
+
+class LaterRanks:
+    """A process's datasets share one, since a fork server can pass on only about 250 files.
+
+    Ranks that are spawned with a dataset share it too, so each entry names its trainer's process.
+    """
+
+    def __init__(self) -> None:
+        self._log = SharedLog()
+        self._heard: dict[str, Ranks] = {}
+
+    @classmethod
+    def of_this_process(cls) -> "LaterRanks":
+        return _by_process.get(os.getpid()) or _by_process.setdefault(os.getpid(), cls())
+
+    def tell(self, dataset: str, ranks: Ranks) -> None:
+        """In the trainer's process."""
+        self._log.append([os.getpid(), dataset, ranks.local_rank, ranks.local_ranks, ranks.by_worker])
+        self._log.follow(lambda *_: None)  # processes that start from now on have these ranks already
+
+    def heard(self, dataset: str) -> Ranks | None:
+        """In a loader's process."""
+        self._log.follow(self._hear)
+        return self._heard.get(dataset)
+
+    def _hear(self, pid: int, dataset: str, *ranks: Any) -> None:
+        if (trainer := multiprocessing.parent_process()) and trainer.pid == pid:
+            self._heard[dataset] = Ranks(*ranks)
