@@ -6,7 +6,7 @@ import operator
 import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import takewhile
 from typing import Any, Literal, get_args
@@ -38,14 +38,7 @@ class Failed:
 
 def attempt_each(transform: Callable[[str, bytes], Any], pairs: Iterable[tuple[str, bytes]]) -> list[Any]:
     """Each item, or `Failed`. Errors of reshuffle itself pass through, and so do a signal handler's."""
-    with closing(Signals()) as signals:
-        return _attempt_each(transform, pairs, signals)
-
-
-def _attempt_each(
-    transform: Callable[[str, bytes], Any], pairs: Iterable[tuple[str, bytes]], signals: Signals
-) -> list[Any]:
-    items, handled = [], sys.exc_info()[1]
+    items, signals, handled = [], Signals(), sys.exc_info()[1]
     for key, sample in pairs:
         try:
             items.append(transform(key, sample))

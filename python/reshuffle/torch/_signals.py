@@ -2,7 +2,6 @@
 
 import inspect
 import signal
-import threading
 import time
 import traceback
 from functools import partial
@@ -16,9 +15,6 @@ _TIMERS = {
     signal.SIGPROF: signal.ITIMER_PROF,
 }
 
-# An idle timer is set this far ahead. If it still runs once SIGALRM has come, the code has set none.
-_FAR_S = 1e7
-
 
 class Signals:
     """Make it just before the code runs: a timer that is running then is the program's, not the code's."""
@@ -26,25 +22,10 @@ class Signals:
     def __init__(self) -> None:
         self._began = time.monotonic()
         self._left_s = [signal.getitimer(it)[0] for it in _TIMERS.values()]
-        self._due_between: tuple[float, float] | None = None
-        is_main = threading.current_thread() is threading.main_thread()
-        if is_main and not self._left_s[0] and callable(signal.getsignal(signal.SIGALRM)):
-            signal.setitimer(signal.ITIMER_REAL, _FAR_S)
-            self._due_between = self._began + _FAR_S, time.monotonic() + _FAR_S
-
-    def close(self) -> None:
-        if self._is_timer_ours():
-            signal.setitimer(signal.ITIMER_REAL, 0)
-
-    def _is_timer_ours(self) -> bool:
-        if not self._due_between:
-            return False
-        before, left_s, after = time.monotonic(), signal.getitimer(signal.ITIMER_REAL)[0], time.monotonic()
-        return before + left_s - 1e-5 <= self._due_between[1] and self._due_between[0] <= after + left_s + 1e-5
 
     def caused(self, error: BaseException) -> bool:
         """Whether the handler of any signal has raised it, but for that of a timer which the code has set."""
-        due = self._due() | ({signal.SIGALRM} if self._is_timer_ours() else set())
+        due = self._due()
         return any(
             number not in _TIMERS or number in due
             for (caller, _), (frame, _) in pairwise(traceback.walk_tb(error.__traceback__))
