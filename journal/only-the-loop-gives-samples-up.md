@@ -20,3 +20,5 @@ The loop's thread is the one that made the loader, or the main thread. Before, i
 **Cost.** A loop that leaves its pass after its prefetcher has met an error, even one beyond the last batch that it wanted, must call `set_epoch` or exit with status 1. A loop with no `set_epoch` must commit in every epoch.
 
 **Left.** A look through all of a *resumed* pass of `marked()` is still taken for training. Its twin is a merger that holds a short rest.
+We tried to refuse both, in 9255a3311: the first commit after a resume raised if it passed over all of the rest, and no `set_epoch` had left that. The look then raised.
+But so did the guide's own loop, which counts only steps behind a merger that reads across epochs: with four batches to a step, at 3 of 12 save points. One program of `test_loops.py` failed too. A rare resume is the worst time to learn of that, so it was undone.

@@ -7,6 +7,7 @@ A tester of the known limits reproduced the first two. For each, a right program
 | Under Accelerate, a generator cuts each batch into rows and carries the rest over. A resume loses that rest. | The same generator throws the rest away. | Both take one batch for each `backward` and step. The rest is a variable of the program's. |
 | torchdata's own `load_state_dict` of a state of 0.3.0, over a wrapper that hides the dataset, on other ranks | The same on the same ranks | The state has only the loader's counts. [Later ones have a note](bugs/trainers/a-wrappers-count-on-other-ranks.md). |
 | A `commit` while a buffer holds earlier samples | The same commit with the buffer empty | The buffer is the program's. |
+| A `Stream` stage copies its items, and yields each with the next one's mark | One changes each item, and yields it with its own | Both take two samples and yield new objects under the second's mark, if the right one leaves out the first. What they hold is the program's. |
 | A look at all of `marked()`, and a later commit | Gradients that are carried over a short pass | [Loops that could mean two things](loops-that-could-mean-two-things.md) has this and the next two. |
 | A save after Accelerate's first step, on a batch that has several | A save after an ordinary first step | The second step has yet to happen. [The resumed loop may show it](bugs/trainers/a-first-step-did-not-finish-its-batch.md). |
 | A count of epochs that is one behind, with no `set_epoch` | A count that is right | The loader never sees the count. The guides' loops now all call `set_epoch`. |

@@ -29,7 +29,7 @@ Each design misses half of the wrong programs, and they refuse four and two of f
 
 ## A loader from between two process groups
 
-A tester of the fixes for split models found it. The dataset has seen a group, so `_early_rank` checks nothing, and ranks with one `dp_rank` get different batches. No fix has been tried.
+A tester of the fixes for split models found it. The dataset has seen a group, so `_early_rank` checks nothing, and ranks with one `dp_rank` get different batches. A dataset now raises `MembershipMismatch` once its group has gone, which ends that.
 
 ## A restarted trainer whose old process still waits
 

@@ -8,13 +8,12 @@ from unittest.mock import patch
 
 import pytest
 import torch.distributed as dist
-from torch.multiprocessing import ProcessRaisedException
 from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, run_group, write_corpus
 from open_bugs import bug_shows
-from reshuffle.torch import Dataset, EpochLoader, Stream, ValidationDataset, ValidationLoader, _counts
+from reshuffle.torch import Dataset, EpochLoader, Stream, ValidationDataset, ValidationLoader, _apart, _counts
 from reshuffle.torch._group import from_all_ranks
 from test_replicas import key_of, train, with_validation
 from test_validation import write_split
@@ -140,6 +139,56 @@ def test_a_loader_from_before_the_process_group_takes_its_rank_from_that(up, tmp
     run_group(tmp_path, partial(learn_the_ranks_late, tmp_path, keys, load, batches), [socket] * 2)
 
 
+def notes_of_ranks(folder, name):
+    return [(folder / f"{name}{rank}").read_text() for rank in range(2)]
+
+
+def own_state_after(socket, batches):
+    (loader := EpochLoader(DataLoader(dataset_at(socket), 4))).set_epoch(0)
+    for _, mark in islice(loader.marked(), batches):
+        loader.commit(mark)
+    return loader.state_dict()
+
+
+def load_finished_epochs_in_turn(folder, is_early, rank, socket):
+    """A wait for a rank that stands at the barrier would last for all of its patience."""
+    state = own_state_after(socket, None)
+    leave_group()
+    early = EpochLoader(DataLoader(dataset_at(socket), 4))
+    join(folder, "late", rank, 2)
+    loader, in_vain = early if is_early else EpochLoader(DataLoader(dataset_at(socket), 4)), []
+    with patch.object(_apart, "wait_until", lambda is_done, _: is_done() or in_vain.append(True)):
+        for turn in range(2):
+            if turn == rank:
+                loader.load_state_dict(state)
+            dist.barrier()
+    (folder / f"waits{rank}").write_text(str(len(in_vain)))
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+def test_ranks_may_load_their_own_states_of_a_finished_epoch_in_turn(up, tmp_path, is_early):
+    run_group(tmp_path, partial(load_finished_epochs_in_turn, tmp_path, is_early), [up(1).socket("w0")] * 2)
+    with bug_shows():
+        assert notes_of_ranks(tmp_path, "waits") == ["0", "0"]
+
+
+def load_states_from_both_sides_of_an_epochs_end(folder, rank, socket):
+    state = own_state_after(socket, 5 if rank else None)
+    leave_group()
+    os.environ.update(LOCAL_RANK=str(rank), LOCAL_WORLD_SIZE="2")
+    loader = EpochLoader(DataLoader(dataset_at(socket), 4))
+    join(folder, "late", rank, 2)
+    loader.load_state_dict(state)
+    (folder / f"epoch{rank}").write_text(str(loader.next_epoch))
+
+
+def test_early_loaders_under_torchrun_resume_their_own_states_in_one_epoch(up, tmp_path):
+    check, sockets = partial(load_states_from_both_sides_of_an_epochs_end, tmp_path), [up(1).socket("w0")] * 2
+    run_group(tmp_path, check, sockets)
+    with bug_shows():
+        assert notes_of_ranks(tmp_path, "epoch") == ["0", "0"]
+
+
 def ask_before_the_group(folder, keys, rank, socket):
     """No variable names the local ranks, as under `mp.spawn`."""
     questions = [EpochLoader.next_pass_length, EpochLoader.peek, lambda it: next(iter(it))]
@@ -220,7 +269,13 @@ def swap_the_dp_ranks_in_a_restart(folder, read, rank, socket):
         loader = read(socket, dp_rank)
         join(folder, f"attempt{attempt}", rank, 2)
         with patch.object(dist.distributed_c10d, "_get_default_store", lambda: store):
-            assert list(loader)
+            try:
+                outcome = "read" * bool(list(loader))
+            except reshuffle.Error as error:
+                if not (attempt and "both have dp_rank" in str(error)):
+                    raise
+                outcome = "refused"
+    (folder / f"outcome{rank}").write_text(outcome)
 
 
 def training_as(socket, dp_rank):
@@ -233,16 +288,17 @@ def validation_as(socket, dp_rank):
 
 
 def test_an_early_loader_is_not_refused_for_a_dp_rank_from_before_a_restart(up, tmp_path):
-    run_group(
-        tmp_path, partial(swap_the_dp_ranks_in_a_restart, tmp_path, training_as), [up(1).socket("w0")] * 2
-    )
+    check = partial(swap_the_dp_ranks_in_a_restart, tmp_path, training_as)
+    run_group(tmp_path, check, [up(1).socket("w0")] * 2)
+    assert notes_of_ranks(tmp_path, "outcome") == ["read", "read"]
 
 
 def test_an_early_validation_is_not_refused_for_a_dp_rank_from_before_a_restart(up, corpus, tmp_path):
     write_split(tmp_path / "corpus", 16)
-    socket = up(1, "--validation", "val").socket("w0")
-    with bug_shows(ProcessRaisedException, saying="both have dp_rank"):
-        run_group(tmp_path, partial(swap_the_dp_ranks_in_a_restart, tmp_path, validation_as), [socket] * 2)
+    check = partial(swap_the_dp_ranks_in_a_restart, tmp_path, validation_as)
+    run_group(tmp_path, check, [up(1, "--validation", "val").socket("w0")] * 2)
+    with bug_shows():
+        assert notes_of_ranks(tmp_path, "outcome") == ["read", "read"]
 
 
 def training_calls(socket):

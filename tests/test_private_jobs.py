@@ -18,6 +18,7 @@ from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import PATIENCE_S, assert_whole, await_end, family, output_of, run_group, wait_until
+from reshuffle import _private_job
 from reshuffle.torch import Dataset, EpochLoader
 
 pytestmark = pytest.mark.usefixtures("folder")
@@ -56,6 +57,19 @@ def test_it_trains_and_ends_with_the_dataset(tmp_path, corpus, context):
     await_end(list(started))
     assert not os.path.exists(folder)
     assert not (tmp_path / "cache").exists()
+
+
+def test_a_worker_that_is_killed_is_started_again(tmp_path, corpus, monkeypatch):
+    monkeypatch.setattr(_private_job, "show_log_line", (lines := []).append)
+    before, dataset = set(family(os.getpid())), private(tmp_path)
+    wait_until(lambda: any(it.startswith("up: ") for it in lines), "the job is up")
+    dataset.set_epoch(0)
+    started = set(family(os.getpid())) - before
+    (worker,) = (it for it in started if Path(f"/proc/{it}/cmdline").read_text().split("\0")[1] == "worker")
+    worker.send_signal(signal.SIGKILL)
+    await_end([worker])
+    dataset.set_epoch(1)
+    assert sorted(dataset) == sorted(corpus.items())
 
 
 def test_a_mixture_has_the_global_batches_that_show_prints(tmp_path, corpus, temporary):

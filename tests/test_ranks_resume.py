@@ -17,6 +17,7 @@ from torch.utils.data import DataLoader
 import reshuffle
 from cluster import Process, run_group
 from loop_judge import AHEAD, COUNTS, MARKS, Places, judge, named, new_loader, places_in
+from open_bugs import bug_shows
 from reshuffle.torch import EpochLoader, _counts, _store
 from test_epoch_loader import passing_over_errors, raising_at, train
 from test_loops import ENDINGS, WRAPPERS, accumulating, counts_its_epochs, epochs, scheduled
@@ -198,6 +199,31 @@ def save_while_the_store_is_frozen(rank, socket):
 
 def test_a_save_ends_though_the_groups_store_is_frozen(up, tmp_path):
     run_group(tmp_path, save_while_the_store_is_frozen, [up(1).socket("w0")] * 2)
+
+
+def checkpoint_while_the_store_is_paused(folder, rank, socket):
+    _store.SAVE_PATIENCE_S = 0.2
+    whole = rest_of(socket, {})
+    (dataset := Places(socket)).set_epoch(0)
+    serve = "import torch; print((s := torch.distributed.TCPStore('127.0.0.1', 0, 1, True)).port); input()"
+    with Process([sys.executable, "-uc", serve], stdin=PIPE, stdout=PIPE) as server:
+        store = dist.TCPStore("127.0.0.1", int(server.stdout.readline()))
+        server.send_signal(signal.SIGSTOP)
+        os.waitpid(server.pid, os.WUNTRACED)
+        with patch.object(dist.distributed_c10d, "_get_default_store", lambda: store):
+            state = {"data": dataset.state_dict(consumed=len(list(islice(dataset, 17))))}
+    dcp.save(state, checkpoint_id=folder / "saved")
+    dcp.load(state := {"data": Places(socket).state_dict(0)}, checkpoint_id=folder / "saved")
+    try:
+        assert rest_of(socket, state["data"]) == whole[17:]
+    except reshuffle.PositionUnknown:
+        (folder / "refused").touch()
+
+
+def test_one_count_of_samples_serves_all_though_the_store_was_paused_in_the_save(up, tmp_path):
+    run_group(tmp_path, partial(checkpoint_while_the_store_is_paused, tmp_path), [up(1).socket("w0")] * 2)
+    with bug_shows():
+        assert not (tmp_path / "refused").exists()
 
 
 def save_on_one_rank(rank, socket):

@@ -4,6 +4,7 @@ import gc
 import random
 import weakref
 from collections import defaultdict, deque
+from contextlib import suppress
 from functools import cache, partial
 from itertools import islice, pairwise
 
@@ -12,6 +13,7 @@ import pytest
 from torch.utils.data import DataLoader
 
 import reshuffle
+from open_bugs import bug_shows
 from reshuffle.torch import Dataset, EpochLoader
 from streams import BUCKET, PACK, decode, keeping, open_stream, write_documents
 from wrappers import ahead, through_a_queue
@@ -89,6 +91,19 @@ def test_a_stream_refuses_reordering_at_any_place_among_its_stages(socket):
     for stages in [stage, PACK], [PACK, stage], [stage, BUCKET], [BUCKET, stage], [copied, sorted_into_lists]:
         with pytest.raises(reshuffle.Error, match=r"the stage s\w+ has yielded an item after"):
             list(islice(open_stream(socket, *stages), 4))
+
+
+def test_a_resume_misses_no_sample_that_a_stage_had_copied_and_held(socket, corpus):
+    def copied_and_one_late(pairs):
+        return one_late((item.copy(), mark) for item, mark in pairs)
+
+    with suppress(reshuffle.Error):
+        stream = open_stream(socket, copied_and_one_late)
+        items = list(islice(stream, 3))
+        stream.commit(3)
+        items += islice(open_stream(socket, copied_and_one_late, state=stream.state_dict()), len(corpus) - 3)
+        with bug_shows():
+            assert sorted(it.tolist() for it in items) == sorted(corpus.values())
 
 
 def test_an_epoch_loader_refuses_it_too(socket):

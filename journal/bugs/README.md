@@ -141,6 +141,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A save took a count from before a restart](trainers/a-save-took-a-count-from-before-a-restart.md)
 - [A shortage of threads ended a rank's listener](trainers/a-shortage-of-threads-ended-the-listener.md)
 - [A loader from before the process group kept the ranks that it had guessed](trainers/a-loader-kept-the-ranks-that-it-had-guessed.md)
+- [Persistent processes kept the ranks from before the process group](trainers/persistent-processes-kept-old-ranks.md)
+- [An epoch from before the process group was read whole by every rank](trainers/an-epoch-from-before-the-group.md)
+- [A `dp_rank` from before a restart refused a loader](trainers/a-dp-rank-from-before-a-restart.md)
+- [Ranks' own states at an epoch's end wait, or part](trainers/own-states-at-an-epochs-end.md)
+- [A paused store parted the ranks' counts](trainers/a-paused-store-parted-the-counts.md)
+- [A private job's dead worker stayed dead](trainers/a-private-jobs-worker-stayed-dead.md)
 - [A new loader hid a prefetcher's error](trainers/a-new-loader-hid-a-prefetchers-error.md)
 
 ## Corpora and stores

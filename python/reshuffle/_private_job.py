@@ -64,8 +64,8 @@ class PrivateJob:
     def __init__(self, corpus: Corpus | None, flags: Sequence[Place]) -> None:
         words, manifest, view = _checked(flags)
         folder = os.path.join(tempfile.gettempdir(), f"reshuffle-private-{secrets.token_hex(6)}")
-        command = [installed_program(), "up", "--flags-only", f"--dir={folder}/job", "--workers=1"]
-        command += [*corpus_words(corpus), *words]
+        command = [installed_program(), "up", "--flags-only", "--unattended", f"--dir={folder}/job"]
+        command += ["--workers=1", *corpus_words(corpus), *words]
         if manifest is not None:
             os.stat(manifest)  # raises the usual error if there is none
             os.stat(manifest + view)

@@ -23,4 +23,16 @@
 ## Still open
 
 A `SIGALRM` from another process finds no timer running, and so looks like the transform's own limit. The kernel knows the sender, but Python does not tell a handler.
-Two ways were weighed, and not built. Calling the transform again, to see whether it sets a timer, repeats its effects and its random draws. A timer of our own, to see whether the transform replaces it, changes what `signal.alarm` returns.
+Calling the transform again, to see whether it sets a timer, would repeat its effects and its random draws.
+
+We built the other way, in 7c54f8cb9: an idle timer is set far ahead before each batch, and if it still runs when the handler has raised, the transform has set none. Each of these ran 20 times, always with the same result:
+
+| the transform | today | with that timer |
+|---|---|---|
+| gets the signal from outside | is skipped, wrongly | raises, rightly |
+| sets a limit, and cancels it | is skipped | is skipped |
+| puts the earlier timer back as it was | is skipped | is skipped, and our timer runs on |
+| puts it back, less the time that has passed | is skipped | ends training |
+| sets its limit only if no timer runs | is skipped | has no limit |
+
+It broke two of four right programs, so it was undone.

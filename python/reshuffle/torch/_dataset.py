@@ -181,9 +181,10 @@ class Dataset(WorkerDataset[T]):
         weakref.finalize(self, self._checks.report_last_epoch, os.getpid())
 
     def set_epoch(self, epoch: int, *, members: Iterable[str] | None = None) -> None:
-        """Waits until every machine holds its slice of this epoch. Every rank calls it before iterating.
+        """Waits until every machine holds its slice of this epoch or, in an early start, has asked for it.
 
-        After `load_state_dict`, the saved epoch goes on from the saved sample.
+        Every rank calls it before iterating. After `load_state_dict`, the saved epoch goes on from the saved
+        sample.
 
         Args:
             members: The workers to divide the epoch among, usually `group_workers`. Waits until that is

@@ -391,6 +391,11 @@ impl Cluster {
         self.supervisor.tend()
     }
 
+    /// From now on, a node that has died is started again.
+    pub fn restart_dead_nodes(&mut self) {
+        self.supervisor.set_restarts(Restarts::UnlessItRefuses(Duration::from_secs(60)));
+    }
+
     pub fn is_interrupted(&self) -> bool {
         self.interrupted.load(Ordering::Relaxed)
     }

@@ -33,6 +33,9 @@ pub struct Args {
     nodes: NodeFlags,
     #[command(flatten)]
     job: JobFlags,
+    /// Starts a dead node again, for a dataset's private job, which has no operator
+    #[arg(long, hide = true)]
+    unattended: bool,
 }
 
 impl Args {
@@ -57,6 +60,9 @@ pub fn run(args: Args) -> Result<()> {
         Cluster::announce_when_blocked,
     )
     .map_err(|refusal| args.forgotten_manifest().map_or(refusal, anyhow::Error::msg))?;
+    if args.unattended {
+        cluster.restart_dead_nodes();
+    }
     cluster.warn_of_small_disk(&args.job, &args.nodes);
     let (sizes, dir) = (cluster.manifest.sizes(), args.dir.display());
     logging::notice(&format!(

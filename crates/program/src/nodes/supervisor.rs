@@ -60,6 +60,11 @@ impl Supervisor {
         Ok(())
     }
 
+    /// For every node that has been started.
+    pub fn set_restarts(&mut self, restarts: Restarts) {
+        self.nodes.iter_mut().for_each(|node| node.restarts = restarts);
+    }
+
     /// Restarts the nodes that are due. Returns a line for each that has ended since the last call, and fails with the
     /// line of one that will not run.
     pub fn tend(&mut self) -> Result<Vec<String>> {
