@@ -1,9 +1,11 @@
 """An elastic torchrun takes in a new machine, though it has forgotten the agents that are training."""
 
+import subprocess
+
 import pytest
 
 import rendezvous
-from cluster import TORCHRUN, GaveUp, free_port, wait_until
+from cluster import TORCHRUN, free_port, wait_until
 from open_bugs import bug_shows
 
 pytestmark = pytest.mark.usefixtures("corpus")
@@ -52,5 +54,5 @@ def test_a_machine_that_joins_as_training_ends_holds_up_no_other(site):
         machine.await_line("trains")
     too_late = 'touch stop; until [ -e a-done -a -e b-done ]; do sleep 0.1; done; echo begins; exec "$@"'
     site.start("c", command=["sh", "-c", too_late, "sh", *command]).await_line("begins")
-    with bug_shows(GaveUp):
+    with bug_shows(subprocess.TimeoutExpired):
         assert [machine.exit_code() for machine in machines] == [0, 0]
