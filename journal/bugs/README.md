@@ -141,6 +141,12 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A save took a count from before a restart](trainers/a-save-took-a-count-from-before-a-restart.md)
 - [A shortage of threads ended a rank's listener](trainers/a-shortage-of-threads-ended-the-listener.md)
 - [A loader from before the process group kept the ranks that it had guessed](trainers/a-loader-kept-the-ranks-that-it-had-guessed.md)
+- [Persistent processes kept the ranks from before the process group](trainers/persistent-processes-kept-old-ranks.md)
+- [An epoch from before the process group was read whole by every rank](trainers/an-epoch-from-before-the-group.md)
+- [A `dp_rank` from before a restart refused a loader](trainers/a-dp-rank-from-before-a-restart.md)
+- [Ranks' own states at an epoch's end wait, or part](trainers/own-states-at-an-epochs-end.md)
+- [A paused store parted the ranks' counts](trainers/a-paused-store-parted-the-counts.md)
+- [A private job's dead worker stayed dead](trainers/a-private-jobs-worker-stayed-dead.md)
 - [A new loader hid a prefetcher's error](trainers/a-new-loader-hid-a-prefetchers-error.md)
 
 ## Corpora and stores
@@ -230,6 +236,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [`index` passed over takedowns that it could not follow](changes/index-passed-over-what-it-could-not-follow.md)
 - [Ties of rows to their files bred two bugs, and came too late](changes/ties-to-files-bred-two-bugs.md)
 - [A takedown that was made during `index` was not followed](changes/a-takedown-during-index-was-not-followed.md)
+- [A takedown missed the other manifests of its place](changes/a-takedown-missed-the-other-manifests.md)
+- [Files that looked equal swapped names](changes/files-that-look-equal-swapped-names.md)
+- [A link lost its takedown's manifest](changes/a-link-lost-its-takedowns-manifest.md)
+- [A touched file stopped a former manifest](changes/a-touched-file-stopped-a-former-manifest.md)
 - [A failed `index` left a demand for its draft](changes/a-failed-index-left-a-demand-for-its-draft.md)
 - [Deleting another manifest's folder stopped a job](changes/deleting-another-manifests-folder-stopped-a-job.md)
 - [A holder kept a rewritten shard under `--manifest`](changes/a-holder-kept-a-rewritten-shard-under-a-manifest.md)
