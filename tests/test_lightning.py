@@ -55,6 +55,67 @@ def lightning_parts(open_dataset):
     return trainer, Module, lambda: Data(DataLoader(open_dataset(), 8))
 
 
+@pytest.mark.parametrize("is_bare", [False, True])
+def test_the_same_trainer_resumes_from_a_validations_checkpoint(
+    lightning_parts, open_dataset, order, tmp_path, is_bare
+):
+    new_trainer, module_type, new_data = lightning_parts
+
+    class Module(module_type):
+        def val_dataloader(self):
+            return [0]
+
+        def on_train_batch_end(self, _outputs, _batch, index):
+            if is_bare:
+                self.trainer.train_dataloader.commit_current()
+
+        def on_validation_end(self):
+            if not self.current_epoch:
+                self.trainer.save_checkpoint(tmp_path / "first.ckpt")
+
+    trainer = new_trainer(num_sanity_val_steps=0)
+    for checkpoint in None, tmp_path / "first.ckpt":
+        data = EpochLoader(DataLoader(open_dataset(), 8)) if is_bare else new_data()
+        if is_bare:
+            data.set_epoch(0)  # this process has read it before
+        trainer.fit(module := Module(), data, ckpt_path=checkpoint)
+    assert module.model.trained_on == order[101:]
+
+
+@pytest.mark.parametrize("is_same_trainer", [False, True])
+def test_a_validation_that_was_cut_short_is_resumed_whole(lightning_parts, tmp_path, is_same_trainer):
+    import lightning
+
+    _, module_type, new_data = lightning_parts
+    means = []
+
+    class Module(module_type):
+        fails = False
+
+        def validation_step(self, batch):
+            if self.fails and batch == 6:
+                self.trainer.save_checkpoint(tmp_path / "cut.ckpt")
+                raise ZeroDivisionError
+            self.log("mean", float(batch), batch_size=1)
+
+        def on_validation_end(self):
+            means.append(float(self.trainer.callback_metrics["mean"]))
+
+    def new_trainer():
+        quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+        return lightning.Trainer(accelerator="cpu", max_epochs=2, num_sanity_val_steps=0, **quiet)
+
+    def fit(trainer, checkpoint):
+        (module := Module()).fails = checkpoint is None
+        (data := new_data()).val_dataloader = lambda: list(range(10))
+        trainer.fit(module, data, ckpt_path=checkpoint)
+
+    with pytest.raises(ZeroDivisionError):
+        fit(first := new_trainer(), None)
+    fit(first if is_same_trainer else new_trainer(), tmp_path / "cut.ckpt")
+    assert means == [4.5, 4.5]
+
+
 @pytest.mark.parametrize("validates", [False, True])
 @pytest.mark.parametrize("limit", [{}, {"max_steps": 1000}])
 def test_lightning_resumes_from_every_checkpoint(open_dataset, order, tmp_path, validates, limit):

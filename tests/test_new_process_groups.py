@@ -15,7 +15,7 @@ from cluster import PATIENCE_S, run_group, write_corpus
 from open_bugs import bug_shows
 from reshuffle.torch import Dataset, EpochLoader, Stream, ValidationDataset, ValidationLoader, _apart, _counts
 from reshuffle.torch._group import from_all_ranks
-from test_replicas import key_of, train, with_validation
+from test_replicas import key_of, sockets_of, train, with_validation
 from test_validation import write_split
 
 FORK = {"num_workers": 1, "multiprocessing_context": "fork"}
@@ -187,6 +187,59 @@ def test_early_loaders_under_torchrun_resume_their_own_states_in_one_epoch(up, t
     run_group(tmp_path, check, sockets)
     with bug_shows():
         assert notes_of_ranks(tmp_path, "epoch") == ["0", "0"]
+
+
+def save_own_states_after_a_resume(folder, gathers_first, rank, socket):
+    """Rank 0 is through with the epoch at the first save, so it commits nothing before the second."""
+
+    def resumed_from(state):
+        (loader := EpochLoader(DataLoader(dataset_at(socket), 4))).load_state_dict(state)
+        return loader
+
+    loader = resumed_from(own_state_after(socket, 5 if rank else None))
+    if gathers_first:
+        loader.gather()
+        loader, _apart.PATIENCE_S = resumed_from(loader.state_dict()), 0
+    loader.set_epoch(loader.next_epoch)
+    for _, mark in loader.marked():
+        loader.commit(mark)
+    (folder / f"epoch{rank}").write_text(str(resumed_from(loader.state_dict()).next_epoch))
+
+
+def test_own_states_from_after_a_resume_agree_on_the_epoch(up, tmp_path):
+    run_group(tmp_path, partial(save_own_states_after_a_resume, tmp_path, False), [up(1).socket("w0")] * 2)
+    assert notes_of_ranks(tmp_path, "epoch") == ["1", "1"]
+
+
+def test_own_states_from_after_a_gathered_one_agree_on_the_epoch(up, tmp_path):
+    run_group(tmp_path, partial(save_own_states_after_a_resume, tmp_path, True), [up(1).socket("w0")] * 2)
+    with bug_shows():
+        assert notes_of_ranks(tmp_path, "epoch") == ["1", "1"]
+
+
+def load_global_batches_before_the_group(folder, rank, socket):
+    def new_loader():
+        dataset = dataset_at(socket)
+        return EpochLoader(DataLoader(dataset, batch_sampler=dataset.batch_sampler(8)))
+
+    (loader := new_loader()).set_epoch(0)
+    for _, mark in islice(loader.marked(), 3 + rank):
+        loader.commit(mark)
+    loader.gather()
+    leave_group()
+    os.environ.update(LOCAL_RANK="0", LOCAL_WORLD_SIZE="1")
+    try:
+        new_loader().load_state_dict(loader.state_dict())
+    except reshuffle.PositionUnknown:
+        (folder / "refused").touch()
+    join(folder, "late", rank, 2)
+
+
+def test_a_gathered_state_of_global_batches_loads_before_the_process_group(up, tmp_path):
+    job = up(2, "--readers", 8)
+    run_group(tmp_path, partial(load_global_batches_before_the_group, tmp_path), sockets_of(job))
+    with bug_shows():
+        assert not (tmp_path / "refused").exists()
 
 
 def ask_before_the_group(folder, keys, rank, socket):

@@ -146,6 +146,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A `dp_rank` from before a restart refused a loader](trainers/a-dp-rank-from-before-a-restart.md)
 - [Ranks' own states at an epoch's end wait, or part](trainers/own-states-at-an-epochs-end.md)
 - [A paused store parted the ranks' counts](trainers/a-paused-store-parted-the-counts.md)
+- [A second fit of one Trainer skipped an epoch](trainers/a-second-fit-skipped-an-epoch.md)
+- [A resumed validation read only part of the split](trainers/a-resumed-validation-was-partial.md)
 - [A private job's dead worker stayed dead](trainers/a-private-jobs-worker-stayed-dead.md)
 - [A new loader hid a prefetcher's error](trainers/a-new-loader-hid-a-prefetchers-error.md)
 

@@ -268,6 +268,10 @@ def _align(counts: dict[str, Any], saved: Saved) -> None:
     elif done == position.epoch:
         is_under_way |= position.is_over or position.is_mid_epoch
 
+    # A validation that is run again reads its loader from the start.
+    if validated := counts.get("epoch_loop.val_loop.batch_progress"):
+        validated.update(current=dict.fromkeys(validated["current"], 0), is_last_batch=False)
+
     begun = done + is_under_way
     epochs["current"] = {"ready": begun, "started": begun, "processed": done, "completed": done}
     epochs["total"] = dict(epochs["current"])

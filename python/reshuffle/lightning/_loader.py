@@ -18,6 +18,7 @@ from reshuffle.lightning._steps import Steps, epochs_done
 from reshuffle.torch._framework_loader import FrameworkLoader
 from reshuffle.torch._lightning_length import pass_on_length
 from reshuffle.torch._lightning_means import count_in_floats
+from reshuffle.torch._lightning_restart import forget_last_validation
 
 # In a checkpoint's loops: how many batches a whole epoch had.
 EPOCH_BATCHES = "reshuffle_epoch_batches"
@@ -113,6 +114,7 @@ class TrainerLoader(FrameworkLoader):
 
     def resume(self, state: Mapping[str, Any], counts: Mapping[str, Any]) -> Saved:
         self.load_state_dict(state)
+        forget_last_validation(self.trainer.fit_loop)
         self._has_same_batches = counts.get(EPOCH_BATCHES) == len(self)
         self._count_at_commit, self._count_at_end = counts.get(COUNTS, [None, len(self)])
         return self._saved_for_ranks()

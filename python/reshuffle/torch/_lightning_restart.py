@@ -16,10 +16,20 @@ def is_restarting_between_epochs() -> bool:
 
 def begin_with_a_whole_epoch() -> None:
     """Has that Trainer go on as one without `max_steps` does."""
-    if _is_between_epochs(loop := calling_fit_loop()) and getattr(loop, "restarted_on_epoch_end", False):
+    if (loop := calling_fit_loop()) and loop.restarting:
+        forget_last_validation(loop)
+    if _is_between_epochs(loop) and getattr(loop, "restarted_on_epoch_end", False):
         loop.epoch_progress.increment_completed()
         loop.reset_restart_stage()
         loop._restarting = loop.epoch_loop.restarting = False
+
+
+def forget_last_validation(loop: Any) -> None:
+    """Makes a Trainer that has been fitted before resume as a new one does.
+
+    It would take its last fit's validation for that of the resumed epoch, and so also end the next epoch.
+    """
+    loop.epoch_loop.val_loop._has_run = False
 
 
 def _is_between_epochs(loop: Any) -> bool:
