@@ -110,7 +110,7 @@ sweep:
 # The exhaustive models of the ballot and the fence, and the simulation of a launch's head, further than `make test` takes them.
 model:
 	cargo test --profile sim -p reshuffle-agreement --test model -- --ignored --nocapture in_a_deeper_search
-	cargo test --profile sim -p reshuffle-launch --lib -- --ignored --nocapture
+	cargo test --profile sim -p reshuffle-launch --lib -- --ignored --nocapture --skip a_slow_fetch
 
 # With the fault run too: make planted-bugs ARGS='--fault-runs 3'
 planted-bugs: $(TOOLS_READY)

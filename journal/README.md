@@ -208,6 +208,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 
 - [Large ranges, many at once](large-ranges.md)
 - [Mirrors that give way](mirrors-that-give-way.md)
+- [Limits that free bytes hide](limits-that-free-bytes-hide.md): quotas, a kubelet and memory
 - [Automatic senders](automatic-senders.md)
 - [More automatic senders, and a stall that was none](more-automatic-senders.md)
 - [The cold start, against WebDataset](the-cold-start.md)

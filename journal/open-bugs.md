@@ -63,6 +63,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_replacement_at_another_address_takes_over_a_standby_master` | [No list of masters may grow](masters-are-not-replenished.md) while a folder's list shows that a launch has stopped. |
 | `test_a_launch_outlasts_a_machine_that_freezes_in_a_rendezvous` | The head's agent waits 60 s for the frozen one, and then [fails, as it does with no `run`](hours-of-churn.md). |
 | `test_one_compressed_shard_that_only_all_disks_together_can_hold_is_read_once` | [Only mirrors are cut into stripes](stripes-of-one-large-file.md#what-is-left), and staged copies are not. |
+| `test_mirrors_give_way_as_a_quota_fills_that_the_system_does_not_tell` | [No file server is asked for its quota](limits-that-free-bytes-hide.md#what-is-left). |
+| `a_slow_fetch_of_the_manifest_does_not_hold_the_start_up` | [The head judges only a sender's pace at the store](bugs/launches/a-slow-fetch-of-the-manifest-holds-the-start-up.md). |
+| `test_indexing_does_not_flood_a_server_with_a_short_backlog` | [Nothing shows that a connection was dropped](bugs/corpus/a-short-backlog-slows-indexing.md). |
 | `test_senders_with_unequal_disks_that_together_have_room_read_the_store_once` | The deal knows only the number of senders. One small disk of four cost 1.43 passes in three epochs. |
 | `owners_that_the_master_hears_and_a_worker_cannot_reach_cost_one_wait` | Only [the master's list of silent owners](bugs/transports/silent-owners-one-after-the-other.md) makes those waits run side by side. A quarter of 64 owners cost 12 s, and of 96, 16 s. |
 | `a_new_master_has_nothing_sent_again_that_waits_for_a_slow_worker` | By the code, a worker waits only 500 ms for its relays before it tells a new master what it needs. A tester saw two epochs of six workers cost 0.52 to 0.58 of uncoded, and 0.37 with no such fault. |

@@ -42,9 +42,9 @@ Each "after" is one run on one computer.
   To wait until the first sender's probe passes would hang a launch whose keys may read and not list.
 - **The first sender stays beside the master,** though a new head then takes a share from its holder if all are present. To move it would make the launch need a second machine.
 - **A share that changes hands during indexing is read twice.** The machine that indexes keeps the addresses that it began with, and spreads those files over the other holders, whose room was not checked for them. The heir stages them afterwards.
-- **A slow fetch holds up the start,** as long as it gets on. A fixed limit would cost all senders on slow ports, and the master would deal the first pass without the late ones.
-- **The replacement of a master's machine fetches only the first manifest.** It knows of added sources only once its master has the record, and that indexes them again.
-- **An automatic sender that loses its copies on a full disk is still started again without end.** Measured on four machines: one epoch waited 10 s, the others read its share once, and six more epochs took 0.3 s each. To stop it for good would be a verdict that never lapses. The next launch deals its share by room.
+- **[A slow fetch](bugs/launches/a-slow-fetch-of-the-manifest-holds-the-start-up.md) holds up the start,** as long as it gets on. A fixed limit would cost all senders on slow ports, and the master would deal the first pass without the late ones.
+- **The replacement of a master's machine fetches only the first manifest.** We thought that it would index added sources again. But under `run` an addition needs `--manifest`, beside which its own manifest lies, and in a test the replacement read nothing from the store.
+- **An automatic sender that loses its copies on a full disk is still started again without end.** Measured on four machines: one epoch waited 10 s, the others read its share once, and six more epochs took 0.3 s each. To stop it for good would be a verdict that never lapses. The next launch deals its share by room. A test shows that those starts, which end up 5 s apart, read nothing, and that the sender is back once it has room.
 - **The fallback that leaves the master to a machine with the manifest stays,** for machines that cannot reach each other's ports before the start.
 
 ## Cost

@@ -8,6 +8,7 @@ A developer who had written none of these changes read each one. They are all si
 |---|---|---|
 | Three tests of `test_senders_disks.py`: the check of an uploaded corpus, a shared staging folder, sources of one file | They had `--senders 4` in place of `auto`. The last counted copies, and no longer what each machine reads. | Each runs with both, and `auto` is marked slow, as it was. The bytes are counted again. |
 | `test_mirrors_leave_room_for_a_checkpoint_under_a_quota` | It had `relay` in place of the default transport. | It has both. It is stricter too: mirrors must exist, and get no 8 s to give way. |
+| The same, under `peers` | After 2 failures in 26 runs, its checkpoint was put under `bug_shows`, and both cases were marked `+chance`. | A developer who had not written that read it. It was honest, since the failure was the product's and was listed. But no fix had been tried, and a test that may pass or fail guards nothing: with the default transport, mirrors could have kept the whole quota unnoticed. Both cases must pass again, [after a fix](limits-that-free-bytes-hide.md). They seldom fail without it, so two more tests do so every time. |
 | `test_a_job_goes_on_though_a_damaged_mirror_cannot_be_deleted` | It retried the remount after the damage, so the sender could mend the mirror first. | The damage comes last, through another mount. It fails on `7d75c460`. |
 | `test_a_download_that_outlasts_the_launch_timeout_is_no_standstill` | It had one sender for four, after two failures in 115 runs. | Four are back, as a slow case. It passed 4 runs, which are too few to show that it is mended. |
 | `a_fetch_that_waits_only_for_the_link_is_not_repeated_at_another_sender` | Twenty courses replaced the seed's own. | All 21 must pass. |

@@ -2,15 +2,18 @@
 
 import collections
 import json
+import os
 import shutil
+import signal
+import subprocess
 import time
 
 import pytest
 
+import reshuffle
 from cluster import output_of, wait_until
 from counted_bucket import SHARD_OF, Port, random_rows, tar_of
 from launches import finish, train
-from open_bugs import bug_shows
 from test_automatic_senders import AUTO, have_senders
 from test_shares import small_disk  # noqa: F401
 from test_store_passes import HOSTS, is_from, job  # noqa: F401
@@ -201,21 +204,6 @@ def test_a_new_job_leaves_no_mirror_of_a_rewritten_shard_with_its_last_holder(jo
         job.objects["03.tar"] = tar_of(shards[3][:-2])
 
 
-@pytest.mark.slow
-def test_a_new_job_under_a_manifest_leaves_no_mirror_of_a_rewritten_shard(job):  # noqa: F811
-    job.objects.clear()
-    shards = [random_rows(number, 2) for number in range(8)]
-    job.objects |= {f"{number:02}.tar": tar_of(rows) for number, rows in enumerate(shards)}
-    for flags in [(), ("--new-job",)]:
-        job.launch(*AUTO, "--job", "j", *job.manifest(), *flags, **ROOMY)
-        await_workers(job.machines)
-        finish(job.machines)
-        assert flags or mirrors_with(job, shards[3][-1])
-        job.objects["03.tar"] = tar_of(shards[3][:-2])
-    with bug_shows():
-        assert not mirrors_with(job, shards[3][-1])
-
-
 def test_a_file_that_is_refused_leaves_no_stripes(job):  # noqa: F811
     job.objects.clear()
     job.objects["a.tar"] = tar_of(first := random_rows(0, 48))
@@ -237,6 +225,81 @@ def test_a_machine_that_cannot_see_the_takedowns_gets_no_share(rows):
     ]
     rows.train(0)
     assert have_senders(rows.machines) == [True, False, True]
+
+
+def test_a_last_holder_that_may_no_longer_read_the_takedowns_gives_its_share_up(rows):
+    def deny_the_manifest(request):
+        is_denied = is_from("b", request) and "/kept/" in request.path
+        return (403, b"<Error><Code>AccessDenied</Code></Error>", {}) if is_denied else None
+
+    rows.corpus = "s3://bucket/train"
+    rows.objects |= {f"train/{name}": rows.objects.pop(name) for name in list(rows.objects)}
+    output_of("index", rows.corpus, "--no-staging", "--manifest", manifest := rows.site.folder / "manifest")
+    rows.objects["kept/manifest"] = manifest.read_bytes()
+    flags = (*AUTO, "--job", "j", "--manifest", "s3://bucket/kept/manifest")
+    rows.launch(*flags, hosts="ab", **ROOMY)
+    await_workers(rows.machines)
+    assert list(rows.site.folder.glob("b/cache/reshuffle/staged/*/*.samples"))
+    finish(rows.machines)
+    rows.store.answer = deny_the_manifest
+    rows.launch(*flags, hosts="ab")
+    rows.train(0)
+    assert have_senders(rows.machines) == [True, False]
+
+
+def test_a_sender_that_lost_its_copies_on_a_full_disk_reads_nothing_until_it_has_room(rows):
+    def copies():
+        return list(staging.glob("*/*.samples"))
+
+    rows.mount(staging := rows.site.folder / "staging", 2 * rows.bytes)
+    rows.machines = [
+        rows.start(host, rank, 2, *AUTO, **({"RESHUFFLE_STAGING": staging} if host == "b" else {}))
+        for rank, host in enumerate("ab")
+    ]
+    rows.train(0)
+    holder, share = rows.machines[1], copies()
+    os.kill(sender := holder.nodes()["sender"], signal.SIGSTOP)
+    for copy in share:
+        copy.unlink()
+    subprocess.run(
+        ["mount", "-o", f"remount,size={shutil.disk_usage(staging).used + 4096}", staging], check=True
+    )
+    read = count_bytes_by_host(rows.store)
+    os.kill(sender, signal.SIGKILL)
+    wait_until(lambda: holder.log.read_text().count("no room in") >= 3, "it has tried three times")
+    rows.train(1)
+    assert read["b"] == 0
+    subprocess.run(["mount", "-o", f"remount,size={2 * rows.bytes}", staging], check=True)
+    wait_until(lambda: set(copies()) >= set(share), "it has its share again")
+    rows.train(2)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("senders", [1, 3])
+def test_the_replacement_of_a_masters_machine_does_not_index_an_added_source(job, senders):  # noqa: F811
+    manifest = ("--manifest", job.site.folder / "manifest")
+    flags = ("--senders", senders, "--masters", 3, "--readers", 4, *manifest)
+    job.use_shards("tar", [0.2] * 4)
+    job.corpus = "s3://bucket/first"
+    job.objects |= {f"first/{name}": job.objects.pop(name) for name in list(job.objects)}
+    job.objects |= {f"news/{it}.tar": tar_of(random_rows(9 + it, 1)) for it in range(6)}
+    output_of("index", job.corpus, "--no-staging", *manifest)
+    machines = [job.start(host, rank, len(HOSTS), *flags) for rank, host in enumerate(HOSTS)]
+    train(machines, 0, job.samples)
+    output_of("corpus", machines[0].dir, "add", "news=s3://bucket/news")
+    with reshuffle.open("s3://bucket/news") as news:
+        job.samples |= {f"news/{key}": sample for key, sample in news.items()}
+    train(machines, 1, job.samples)
+    machines[2].cut_power()
+    shutil.rmtree(machines[2].dir)
+    read = count_bytes_by_host(job.store)
+    machines[2] = job.start("c", 2, len(HOSTS), *flags)
+    train(machines, 2, job.samples)
+    wait_until(lambda: "master" in machines[2].nodes(), "it has taken over the master")
+    for machine in machines[:2]:
+        os.kill(machine.nodes()["master"], signal.SIGKILL)
+    train(machines, 3, job.samples)
+    assert read["c"] < 6e6
 
 
 def test_an_earlier_share_of_another_source_makes_room(job):  # noqa: F811

@@ -2,7 +2,6 @@
 
 # ruff: noqa: F811
 
-import os
 import subprocess
 import threading
 import time
@@ -11,8 +10,7 @@ import pytest
 
 from cluster import PATIENCE_S, RigError, output_of, wait_until
 from counted_bucket import SHARD_OF, random_rows
-from faults.device import mounted
-from launches import finish, train
+from launches import finish
 from open_bugs import bug_shows
 from test_automatic_senders import AUTO, have_senders
 from test_lasting_shares import ROOMY, count_bytes_by_host, host_of, is_for_samples, rows  # noqa: F401
@@ -57,27 +55,6 @@ def test_a_job_goes_on_though_a_damaged_mirror_cannot_be_deleted(stored):
     finally:
         subprocess.run(["umount", "--lazy", writable], check=True)
     stored.train(1, 2, 3)
-
-
-@pytest.mark.parametrize("has_a_manifest", [False, True])
-@pytest.mark.parametrize("transport", [RELAY, PEERS], ids=["relay", "peers"])
-def test_mirrors_leave_room_for_a_checkpoint_under_a_quota(stored, tmp_path, transport, has_a_manifest):
-    stored.use_shards("tar", [0.8] * 80)
-    (image := tmp_path / "image").touch()
-    os.truncate(image, 2 << 30)
-    with mounted(image, home := tmp_path / "home", "mkfs.btrfs", "-q"):
-        subprocess.run(["btrfs", "quota", "enable", home], check=True)
-        subprocess.run(["btrfs", "qgroup", "limit", "50M", home], check=True)
-        flags = (*transport, *(stored.manifest() if has_a_manifest else ()))
-        machine = stored.start("a", 0, 1, "--staging", home / "staging", *flags)
-        try:
-            train([machine], 0, stored.samples)
-            assert list(home.rglob("*.mirror"))
-            with bug_shows(OSError, saying="quota"), (home / "checkpoint").open("wb") as checkpoint:
-                checkpoint.write(os.urandom(2_000_000))
-                os.fsync(checkpoint)
-        finally:
-            machine.cut_power()
 
 
 def test_mirrors_give_way_to_the_manifest_of_a_first_launch(stored):

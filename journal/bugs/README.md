@@ -203,6 +203,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Every sender read all of a copied corpus](corpus/every-sender-read-a-copied-corpus.md)
 - [Senders waited for a shared staging folder](corpus/senders-waited-for-a-shared-folder.md)
 - [Mirrors took room that a job needed](corpus/mirrors-took-room-that-a-job-needed.md)
+- [Mirrors could take a pod's disk, or its memory](corpus/mirrors-could-take-a-pods-disk-or-memory.md)
+- [A server with a short backlog slows indexing](corpus/a-short-backlog-slows-indexing.md)
 - [A damaged mirror that could not be deleted stopped the job](corpus/a-damaged-mirror-could-not-be-deleted.md)
 - [Sources of one file all went to the first sender](corpus/sources-all-went-to-the-first-sender.md)
 - [Shards of few samples were mirrored on the wrong senders](corpus/shards-of-few-samples-were-read-twice.md)
@@ -435,6 +437,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A pause during indexing dismissed sound senders](launches/a-pause-dismissed-senders.md)
 - [A shortage that left one thread free aborted `run`](launches/one-free-thread-aborted-run.md)
 - [Mirrors did not give way to a mixture's manifest](launches/mirrors-and-a-mixtures-manifest.md)
+- [A slow fetch of the manifest holds the start up](launches/a-slow-fetch-of-the-manifest-holds-the-start-up.md)
+- [A shortage of threads ended a plan](launches/a-shortage-of-threads-ended-a-plan.md)
 - [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)
@@ -573,6 +577,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A port that drops large packets stopped the job](transports/a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
 - [One pause left a job on small packets for good](transports/small-packets-for-good.md)
 - [A port that drops large packets stalled a job with automatic senders](transports/a-black-hole-stalled-automatic-senders.md)
+- [A new black hole made senders give each other up](transports/a-new-black-hole-made-senders-give-each-other-up.md)
 - [An owner's time was granted in advance](transports/an-owners-time-was-granted-in-advance.md): a low `--peer-rate`, and a paused owner of long samples
 - [Silent owners were found one after the other](transports/silent-owners-one-after-the-other.md): a lost rack
 - [An exchange that trickled never counted as stalled](transports/an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk

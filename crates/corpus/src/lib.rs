@@ -89,8 +89,9 @@ pub use source::{
     stop_pacing_downloads, store_bytes, store_pace, store_requests,
 };
 pub use staging::{
-    Erasure, RoomKeeper, StagingDisk, WorkerRoom, claim_copies, delete_unused_copies, mirror_beside,
-    needed_work, needed_write, room_beside_staged_copies, room_for_copies, unstage_for_the_worker,
+    Erasure, RoomKeeper, StagingDisk, WorkerRoom, claim_copies, delete_outdated_copies, delete_unused_copies,
+    mirror_beside, needed_work, needed_write, note_staging_root, room_beside_staged_copies, room_for_copies,
+    unstage_for_the_worker,
 };
 pub use synthetic::Synthetic;
 pub use view::{Lists, ViewDraft};

@@ -6,6 +6,8 @@ use std::{
 };
 
 pub struct Mount {
+    /// The folder of the file system that is mounted.
+    pub root: String,
     /// Such as `ext4` or `fuse.s3fs`.
     pub kind: String,
     /// A device, a server's share, or the name that a FUSE program gives itself.
@@ -23,7 +25,8 @@ impl Mount {
         let table = String::from_utf8_lossy(&table);
         let row = table.lines().find(|row| row.split(' ').next() == Some(id))?;
         let mut fields = row.split_once(" - ")?.1.split(' ').map(String::from);
-        Some(Self { kind: fields.next()?, source: fields.next()?, options: fields.next()? })
+        let root = row.split(' ').nth(3)?.into();
+        Some(Self { root, kind: fields.next()?, source: fields.next()?, options: fields.next()? })
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::{panic, sync::Arc, thread::JoinHandle, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use reshuffle_corpus::{Edition, Manifest, StorePace, claim_copies, default_staging_root, start_the_pool};
 use reshuffle_program::{corpus::CorpusSpec, pinning::ManifestPlace, sharing};
 
@@ -67,10 +67,6 @@ impl Launch {
         }
         let Some((edition, share)) = preparation.edition.zip(preparation.share) else { return Ok(None) };
         if holder.taking.is_none() && holder.wanted != Some((edition, share)) {
-            // A last holder has passed no probe, and must see the takedowns too.
-            if let Some(place @ ManifestPlace::Path(_)) = &self.args.manifest {
-                ensure!(!place.is_shown_absent(), "there is no manifest at {place}; mount its share");
-            }
             let sharing = Some(self.sharing(preparation, meeting)?.context("the head names no such share")?);
             let corpus =
                 CorpusSpec { sharing, ..self.args.corpus() }.staged_by_default_in(default_staging_root());
@@ -78,7 +74,9 @@ impl Launch {
             let (folders, is_new) =
                 (self.staging_folders(), preparation.is_edition_new && self.args.manifest.is_none());
             // Another machine may share the folder, and begin before this one's sender has opened it.
+            let given = self.args.manifest.clone();
             let take = move || {
+                given.iter().try_for_each(check_sees_the_takedowns)?;
                 start_the_pool();
                 sharing::prepare_share(&corpus, edition, is_new).inspect(|_| claim_copies(&folders))
             };
@@ -86,6 +84,15 @@ impl Launch {
             holder.wanted = Some((edition, share));
         }
         Ok(holder.taking.is_none().then_some(Stage::Holds(edition, share)))
+    }
+}
+
+/// A last holder has passed no probe. Without the takedowns beside `--manifest`, it would keep their samples.
+fn check_sees_the_takedowns(place: &ManifestPlace) -> Result<()> {
+    match place.exists() {
+        Ok(false) => bail!("there is no manifest at {place}; mount its share"),
+        Err(error) if error.is_denied() => Err(error.into()),
+        _ => Ok(()),
     }
 }
 

@@ -14,8 +14,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use reshuffle_corpus::{
-    Location, Manifest, RoomKeeper, WorkerRoom, default_staging_root, delete_unused_copies, mirror_beside,
-    room_beside_staged_copies, staging_path, unstage_for_the_worker,
+    Location, Manifest, RoomKeeper, WorkerRoom, default_staging_root, delete_outdated_copies,
+    delete_unused_copies, mirror_beside, room_beside_staged_copies, staging_path, unstage_for_the_worker,
 };
 use reshuffle_plan::{DiskLimit, JobSpec};
 use reshuffle_program::{
@@ -301,6 +301,27 @@ impl Launch {
             // A withdrawn sender's last write may hold this up, and so may a dead process's lease.
             Signals::kept_from_threads(|| reshuffle_threads::spawn(move || delete_unused_copies(&folders)));
         }
+    }
+
+    /// A sender does this for itself. Any other machine may have had one in an earlier job.
+    pub(super) fn delete_outdated_copies(self: &Arc<Self>, start: &Start) {
+        let has_files = |it: &PathBuf| fs::read_dir(it).is_ok_and(|mut it| it.next().is_some());
+        let can_drop = self.args.job.grid.key().is_some();
+        if !can_drop || start.roles.has(NodeKind::Sender) || !self.staging_folders().iter().any(has_files) {
+            return;
+        }
+        let (launch, job) = (self.clone(), start.job);
+        let delete = move || {
+            let corpus = launch.args.corpus();
+            let places = [launch.folder.manifest(), corpus.default_manifest_path()];
+            let given = launch.args.manifest.iter().flat_map(|it| it.open_as(corpus.view.as_ref()));
+            let mut manifests = places.into_iter().flat_map(pinning::at_and_beside).chain(given);
+            if let Some(manifest) = manifests.find(|it| launch.args.job.gives(job, it)) {
+                let folder = corpus.selecting_as(&manifest).staging_path();
+                delete_outdated_copies(&corpus.location, &manifest, &folder);
+            }
+        };
+        Signals::kept_from_threads(|| reshuffle_threads::spawn(delete));
     }
 
     /// A spare runs no node, and so would never erase the samples that the job drops. Its worker keeps only its record.

@@ -2,6 +2,8 @@
 
 use std::thread;
 
+use reshuffle_threads::spawn_in;
+
 const MOST_THREADS: usize = 8;
 const SORTED_A_THREAD: usize = 250_000;
 const ITEMS_WORTH_A_THREAD: usize = 10_000;
@@ -25,7 +27,7 @@ fn sort_on<T: Send, K: Ord>(threads: usize, items: &mut [T], key: impl Fn(&T) ->
     }
     let (lower, _, upper) = items.select_nth_unstable_by_key(items.len() / threads * (threads / 2), key);
     thread::scope(|scope| {
-        scope.spawn(move || sort_on(threads / 2, lower, key));
+        spawn_in(scope, move || sort_on(threads / 2, lower, key));
         sort_on(threads - threads / 2, upper, key);
     });
 }
@@ -37,7 +39,7 @@ pub fn beside<T>(items: usize, side: impl FnOnce() + Send, main: impl FnOnce() -
         return main();
     }
     thread::scope(|scope| {
-        scope.spawn(side);
+        spawn_in(scope, side);
         main()
     })
 }
@@ -48,14 +50,53 @@ pub(crate) fn in_parallel<I: Send, O: Send>(inputs: Vec<I>, work: impl Fn(I) -> 
         return inputs.into_iter().map(work).collect();
     }
     thread::scope(|scope| {
-        let threads: Vec<_> = inputs.into_iter().map(|input| scope.spawn(|| work(input))).collect();
+        let threads: Vec<_> = inputs.into_iter().map(|input| spawn_in(scope, || work(input))).collect();
         threads.into_iter().map(|thread| thread.join().expect("planning does not panic")).collect()
     })
 }
 
 #[cfg(test)]
 mod tests {
+    use std::{env, fs, process::Command, sync::mpsc, time::Duration};
+
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
     use super::*;
+
+    #[test]
+    fn a_shortage_of_threads_is_waited_out() {
+        const PLAN: &str = "RESHUFFLE_TEST_PLAN";
+        let plans: [fn(); 3] = [
+            || sort_on(2, &mut [3, 1, 2, 0], |&it| it),
+            || assert_eq!(beside(usize::MAX / 2, || (), || 7), 7),
+            || assert_eq!(in_parallel(vec![1, 2], |it| it + 1), [2, 3]),
+        ];
+        let Ok(number) = env::var(PLAN) else {
+            // Each gets a process, since the stack of a thread that has ended may be used again.
+            for number in 0..plans.len() {
+                let mut copy = Command::new(env::current_exe().unwrap());
+                copy.args(["--exact", thread::current().name().unwrap()]).env(PLAN, number.to_string());
+                let output = copy.env("RUST_MIN_STACK", (512 << 20).to_string()).output();
+                assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+            }
+            return;
+        };
+        let (usual, (tell, told)) = (getrlimit(Resource::As), mpsc::sync_channel(0));
+        thread::spawn(move || {
+            told.iter().take(2).for_each(|()| ());
+            thread::sleep(Duration::from_millis(200));
+            setrlimit(Resource::As, usual).unwrap();
+        });
+        tell.send(()).unwrap();
+        let status = fs::read_to_string("/proc/self/status").unwrap();
+        let mapped_kb = status.split_whitespace().skip_while(|it| *it != "VmSize:").nth(1).unwrap();
+        // That leaves room for all but a stack.
+        let limit = (mapped_kb.parse::<u64>().unwrap() << 10) + (200 << 20);
+        setrlimit(Resource::As, Rlimit { current: Some(limit), ..usual }).unwrap();
+        assert!(thread::Builder::new().spawn(|| ()).is_err());
+        tell.send(()).unwrap();
+        plans[number.parse::<usize>().unwrap()]();
+    }
 
     #[test]
     fn any_number_of_threads_sorts_alike() {

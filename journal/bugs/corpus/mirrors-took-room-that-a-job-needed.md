@@ -9,10 +9,10 @@
 **Fix.** `staging/shortage.rs`. A write of a manifest, a log of samples or a staged copy that finds no room deletes a tenth of the mirrors on its disk, twice as many at each further failure, and is repeated. Mirrors that are being written are given up if the finished ones are not enough, since the write may come from the very thread that makes one.
 A mirror that meets a quota frees a tenth too, and what the worker may yet need. What is left is the limit for an hour, or for a minute after a full disk.
 
-A quota that the mirrors never reach stays unseen, so a worker or a checkpoint that then uses up the rest deletes none.
+Under `peers`, mirrors are still being made once trainers have begun. For a moment they filled the quota, and a checkpoint that was written then failed in 2 of 26 runs. So [the system is now asked for the quota](../../limits-that-free-bytes-hide.md).
 
-**Tests.** `test_mirrors_give_way_to_the_manifest_of_a_first_launch` and `test_mirrors_leave_room_for_a_checkpoint_under_a_quota`, in `tests/test_senders_disks.py`.
+**Tests.** `test_mirrors_give_way_to_the_manifest_of_a_first_launch` in `tests/test_senders_disks.py`, and `tests/test_room_for_mirrors.py`.
 
 ## Still open
 
-Under `peers`, mirrors are still being made once trainers have begun. For a moment they fill the quota, before the sender learns of it and gives a tenth back. A checkpoint that was written then failed in 2 of 26 runs. Its two cases are expected failures, and no fix was tried. With relays the quota is reached before the first release, and none of 26 failed.
+A file server's quota is not asked for. Mirrors find it only by reaching it, and give nothing back if another file uses it up. The expected failure hides a btrfs quota's figures.

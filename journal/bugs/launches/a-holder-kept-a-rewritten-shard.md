@@ -6,6 +6,6 @@ Found by a tester of the fixes to automatic senders.
 
 **Cause.** [Our change](../../shares-last-and-one-machine-asks.md) had a holder tidy only if it had been asked for a file. Before it, each sender indexed, and so tidied.
 
-**Fix.** A holder also tidies if the job has no `--manifest`, and no machine's last launch had this manifest. A tidying is still skipped while another machine has the folder's lock.
+**Fix.** A holder also tidies if the job has no `--manifest`, and no machine's last launch had this manifest. What a busy lock or a `--manifest` leaves is [deleted once the sender runs](../changes/a-holder-kept-a-rewritten-shard-under-a-manifest.md).
 
 **Test.** `test_a_new_job_leaves_no_mirror_of_a_rewritten_shard_with_its_last_holder` in `tests/test_lasting_shares.py`.

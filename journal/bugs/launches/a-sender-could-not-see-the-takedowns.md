@@ -6,6 +6,6 @@ Found by a tester of the fixes to automatic senders.
 
 **Cause.** An automatic sender now fetches the manifest, so nothing showed that it could not read the takedowns beside it.
 
-**Fix.** The probe also asks for `--manifest`, and a last holder gives up if that path is missing. A last holder whose keys have lost the right to a manifest's URL is not noticed.
+**Fix.** The probe also asks for `--manifest`, and a last holder gives up if that is missing or denied. That costs each holder one request.
 
-**Test.** `test_a_machine_that_cannot_see_the_takedowns_gets_no_share` in `tests/test_lasting_shares.py`.
+**Tests.** `test_a_machine_that_cannot_see_the_takedowns_gets_no_share` and `test_a_last_holder_that_may_no_longer_read_the_takedowns_gives_its_share_up`, in `tests/test_lasting_shares.py`.

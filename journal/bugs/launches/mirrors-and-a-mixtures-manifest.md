@@ -6,6 +6,6 @@ Found by a tester of the fixes to automatic senders.
 
 **Cause.** That write was not among those for which mirrors are deleted.
 
-**Fix.** It is now, and so is the copy of the manifest in the job's folder. A view's is not.
+**Fix.** It is now, and so is the copy of the manifest in the job's folder. So are a view and the scratch file that makes it.
 
-**Test.** None in the project. The finder's script passes, and shows the bug only within 3 MB of disk size.
+**Tests.** `test_mirrors_give_way_to_a_mixtures_manifest` and `test_mirrors_give_way_to_a_view`, in `tests/test_room_for_mirrors.py`.

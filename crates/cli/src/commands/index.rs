@@ -1,7 +1,7 @@
 use std::io::{Write, stdout};
 
 use anyhow::{Context, Result};
-use reshuffle_corpus::{IndexOptions, Location, default_staging_root};
+use reshuffle_corpus::{IndexOptions, Location, default_staging_root, note_staging_root};
 use reshuffle_plan::grid::SampleSet;
 use reshuffle_program::{
     corpus::{SelectionFlags, describe_validation},
@@ -42,6 +42,7 @@ pub fn run(args: Args) -> Result<()> {
         .selection
         .of(&args.selection.location(args.corpus.as_ref())?)
         .staged_by_default_in(default_staging_root());
+    corpus.staging_root.iter().for_each(|root| note_staging_root(root));
     let is_named = args.manifest.is_some();
     let place = args.manifest.unwrap_or_else(|| ManifestPlace::Path(corpus.default_manifest_path()));
     let view = corpus.view.as_ref().map(|name| args.lists.open().map(|lists| (name, lists))).transpose()?;

@@ -1,12 +1,13 @@
 //! The part of `reshuffle index` that makes a view.
 
 use std::{
-    io::{Write, stdout},
+    fs::File,
+    io::{Seek, Write, stdout},
     path::PathBuf,
 };
 
 use anyhow::{Context, Result, ensure};
-use reshuffle_corpus::{KeyList, Lists, Manifest, ViewDraft};
+use reshuffle_corpus::{KeyList, Lists, Manifest, ViewDraft, needed_write};
 use reshuffle_program::{
     corpus::describe_validation, logging, pinning::ManifestPlace, units::show_bytes, views::ViewName,
 };
@@ -44,13 +45,15 @@ impl ViewLists {
 /// Writes the view of the manifest at `place`, unless it is there already. Fails if another has its name.
 pub fn make(whole: &Manifest, place: &ManifestPlace, name: &ViewName, lists: Lists) -> Result<()> {
     let own_place = place.place_for_view(name)?;
-    let draft = ViewDraft::choose(whole, lists, &own_place.draft_path()?)?;
+    let scratch = own_place.draft_path()?;
+    let draft = ViewDraft::choose(whole, lists, &scratch)?;
+    let write = |file: &mut File| {
+        needed_write(&scratch, || file.rewind().and_then(|()| draft.write(name.as_str(), file)))
+    };
     let view = match own_place.find()? {
         Some(view) => view.verify_view().map(|()| view)?,
         None => {
-            own_place
-                .create_with(|file| draft.write(name.as_str(), file))
-                .with_context(|| format!("cannot write {own_place}"))?;
+            own_place.create_with(write).with_context(|| format!("cannot write {own_place}"))?;
             own_place.open_existing()?
         }
     };

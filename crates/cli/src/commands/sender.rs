@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use reshuffle_corpus::{
-    CorpusError, default_staging_root, pace_downloads, stop_pacing_downloads, store_bytes, store_pace,
-    store_requests,
+    CorpusError, default_staging_root, delete_outdated_copies, pace_downloads, stop_pacing_downloads,
+    store_bytes, store_pace, store_requests,
 };
 use reshuffle_launch::LocalWorker;
 use reshuffle_program::{host, job_corpus::JobManifests, nodes::SenderSettings, unchosen_eraser};
@@ -62,6 +62,9 @@ pub fn run(args: SenderSettings) -> Result<()> {
     let search = ManifestSearch { corpus: corpus.clone(), ..search };
     // Before staging, so that the other senders wait for that, and do not take this one for lost.
     let (sharing, staging) = (corpus.sharing.as_ref(), corpus.staging_path());
+    let (tidied, by, span) =
+        ((corpus.location.clone(), staging.clone()), manifest.clone(), tracing::Span::current());
+    reshuffle_threads::spawn(move || span.in_scope(|| delete_outdated_copies(&tidied.0, &by, &tidied.1)));
     let open = || reshuffle_corpus::open_among(sharing, &corpus.location, manifest.clone(), &staging);
     let shared = sharing.and_then(|_| open().ok());
     match search.stage(&manifest) {

@@ -7,7 +7,7 @@ use std::{
     cmp::Ordering,
     fs, io, iter, mem,
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{
     manifest::beside,
     seal::{seal, unseal},
+    staging::needed_write,
 };
 
 /// A run takes about 450 MB. So do the pages left over, of 16 billion samples.
@@ -50,6 +51,8 @@ pub struct Sorter<T> {
     shape: Shape,
     run: Vec<(Rank, T)>,
     file: fs::File,
+    /// The file has no name, and lies beside this path.
+    beside: PathBuf,
     end: AtomicU64,
     pages: Vec<Page>,
     runs: usize,
@@ -68,8 +71,8 @@ pub struct Sorted<T>(Sorter<T>);
 
 impl<T: Serialize + Send + Sync> Sorter<T> {
     pub fn beside(manifest: &Path) -> io::Result<Self> {
-        let file = nameless_beside(manifest)?;
-        Ok(Self { shape: SHAPE, run: Vec::new(), file, end: 0.into(), pages: Vec::new(), runs: 0 })
+        let (file, beside) = (needed_write(manifest, || nameless_beside(manifest))?, manifest.into());
+        Ok(Self { shape: SHAPE, run: Vec::new(), file, beside, end: 0.into(), pages: Vec::new(), runs: 0 })
     }
 
     /// All of `items` are in memory at once, so give at most a million or so.
@@ -98,7 +101,7 @@ impl<T: Serialize + Send + Sync> Sorter<T> {
         let write = |items: &[(Rank, T)]| {
             let sealed = seal(&items, 0);
             let offset = self.end.fetch_add(sealed.len() as u64, Relaxed);
-            self.file.write_all_at(&sealed, offset)?;
+            needed_write(&self.beside, || self.file.write_all_at(&sealed, offset))?;
             Ok(Page { first: items[0].0, offset, bytes: sealed.len() })
         };
         self.pages

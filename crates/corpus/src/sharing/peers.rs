@@ -42,6 +42,7 @@ struct RollState {
 }
 
 pub struct Peer {
+    own: Weak<Self>,
     number: u32,
     address: String,
     guard: Arc<dyn Guard>,
@@ -53,6 +54,7 @@ pub struct Peer {
     unreported: Mutex<Option<String>>,
     /// Counts its signs of life.
     signs: AtomicU64,
+    is_sounded: AtomicBool,
 }
 
 impl Sharing {
@@ -62,8 +64,20 @@ impl Sharing {
             let (guard, hello, roll) = (self.guard.clone(), hello.clone(), self.roll.clone());
             // Port 0 stands for a sender that has withdrawn. It keeps its place, so that only its own files move.
             let (is_lost, address) = (address.ends_with(":0").into(), address.clone());
-            let (idle, unreported, signs) = Default::default();
-            Arc::new(Peer { number, address, guard, hello, roll, idle, is_lost, unreported, signs })
+            let (idle, unreported, signs, is_sounded) = Default::default();
+            Arc::new_cyclic(|own| Peer {
+                own: own.clone(),
+                number,
+                address,
+                guard,
+                hello,
+                roll,
+                idle,
+                is_lost,
+                unreported,
+                signs,
+                is_sounded,
+            })
         };
         let peers = Vec::from_iter((0..).zip(self.senders.iter()).map(peer));
         let mut roll = self.roll.0.lock().unwrap();
@@ -214,6 +228,19 @@ impl Peer {
         });
     }
 
+    /// Finds out whether a black hole has opened. A sign of life cannot rule that out, since small answers pass one.
+    fn sound(&self) {
+        if let Some(peer) = self.own.upgrade().filter(|it| it.packets() == Packets::Large)
+            && !self.is_sounded.swap(true, Relaxed)
+        {
+            reshuffle_threads::spawn(move || {
+                _ = peer.dial(SILENT_AFTER);
+                thread::sleep(PROBE_EVERY);
+                peer.is_sounded.store(false, Relaxed);
+            });
+        }
+    }
+
     fn give_up(self: &Arc<Self>, error: &io::Error) {
         let mut unreported = self.unreported.lock().unwrap();
         if !self.is_lost.swap(true, Relaxed) {
@@ -255,6 +282,9 @@ impl Watcher for Peer {
 
     fn is_worth_waiting_for(&self, silent_for: Duration) -> bool {
         self.roll.call_if_due(silent_for);
+        if silent_for >= CALL_THE_ROLL_AFTER {
+            self.sound();
+        }
         silent_for < SILENT_AFTER && !self.is_lost.load(Relaxed)
     }
 }
@@ -376,6 +406,18 @@ mod tests {
                 );
                 thread::sleep(CALL_AGAIN_AFTER);
             }
+        }
+    }
+
+    #[test]
+    fn a_silent_read_finds_a_hole_though_the_roll_has_just_been_called() {
+        let address = sender_behind(Arc::new(BlackHole(Arc::new(true.into()))));
+        let sharing = Sharing::new(&[address], None, Arc::new(Unguarded));
+        let (peer, began) = (sharing.peers(&Hello::new(None)).remove(0), Instant::now());
+        sharing.roll.0.lock().unwrap().called_at = Some(began + 60 * LOST_AFTER);
+        while peer.packets() == Packets::Large {
+            assert!(peer.is_worth_waiting_for(CALL_THE_ROLL_AFTER) && began.elapsed() < 30 * LOST_AFTER);
+            thread::sleep(LOOK_EVERY);
         }
     }
 

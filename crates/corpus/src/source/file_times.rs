@@ -106,7 +106,12 @@ mod tests {
     #[test]
     fn only_known_programs_are_trusted_and_only_known_file_systems_in_whole_seconds() {
         let on = |kind: &str, source: &str| {
-            Trusted::on(Some(Mount { kind: kind.into(), source: source.into(), options: String::new() }))
+            Trusted::on(Some(Mount {
+                root: String::new(),
+                kind: kind.into(),
+                source: source.into(),
+                options: String::new(),
+            }))
         };
         assert_eq!([on("lustre", "mds@tcp:/fs"), on("fuse", "mountpoint-s3")], [Trusted::All; 2]);
         assert_eq!(

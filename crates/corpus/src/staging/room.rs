@@ -19,7 +19,7 @@ use reshuffle_folder::{belongs_to_another_user, refuse_planted};
 use rustix::fs::{Access, StatVfs, access, fstatvfs};
 
 use super::{
-    contents,
+    allowance, contents,
     folder::{COPY_EXTENSION, MIRROR_EXTENSION, StagingFolder, as_a_stripe, entries, is_unfinished, root_of},
     shortage, users,
 };
@@ -51,11 +51,13 @@ pub fn mirror_beside(worker: impl Fn(&fs::File) -> WorkerRoom + Send + Sync + 's
     _ = WORKER.set(Box::new(worker));
 }
 
-/// The disk's counts, and the worker's room if that is known. The worker may reserve or free much at any moment, so it is
-/// asked before and after the counts. Those bytes would otherwise count both as taken and as lacking.
+/// The disk's counts, with only its [allowance] as free, and the worker's room if that is known. The worker may reserve or free
+/// much at any moment, so it is asked before and after the counts. Those bytes would otherwise count both as taken and as lacking.
 fn look_at(disk: &fs::File) -> Option<(StatVfs, Option<WorkerRoom>)> {
     let ask = || WORKER.get().map(|ask| ask(disk));
-    let (before, counts, after) = (ask(), fstatvfs(disk).ok()?, ask());
+    let (before, mut counts) = (ask(), fstatvfs(disk).ok()?);
+    counts.f_bavail = allowance::free_bytes(disk, &counts) / counts.f_frsize.max(1);
+    let after = ask();
     Some((counts, before.into_iter().chain(after).min_by_key(|it| it.lacking_bytes)))
 }
 
@@ -93,9 +95,15 @@ impl RoomKeeper {
         for folder in entries(&self.root).filter(|it| is_ours(it)) {
             StagingFolder::new(&folder).free_abandoned_room();
         }
-        let (mirrors, Some((free, worker))) = (Mirrors::under(&self.root), look()) else { return 0 };
+        let mirrors = Mirrors::under(&self.root);
+        let margin_with =
+            |free: u64, worker: WorkerRoom| (free + mirrors.bytes + worker.held_bytes) / BYTES_A_FREE_BYTE;
+        if mirrors.bytes > 0 && is_short_of(margin_with(free, worker) / 2) {
+            allowance::bring_up_to_date(&disk);
+        }
+        let Some((free, worker)) = look() else { return 0 };
         let is_short_of = |bytes: u64| free < worker.lacking_bytes.saturating_add(bytes);
-        let margin = (free + mirrors.bytes + worker.held_bytes) / BYTES_A_FREE_BYTE;
+        let margin = margin_with(free, worker);
         let (is_short, has_none) = (is_short_of(margin / 2), mirrors.bytes == 0);
         let freed =
             if is_short { mirrors.delete(worker.lacking_bytes.saturating_add(margin) - free) } else { 0 };
@@ -318,7 +326,7 @@ pub(super) fn is_ours(folder: &Path) -> bool {
 }
 
 /// Goes by the whole name, since a user's own folders may lie under `--staging`.
-fn is_mirror(path: &Path) -> bool {
+pub(super) fn is_mirror(path: &Path) -> bool {
     let path = as_a_stripe(path).map_or(path.into(), |(whole, _)| whole);
     let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
     path.extension().is_some_and(|it| it == MIRROR_EXTENSION)

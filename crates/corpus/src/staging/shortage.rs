@@ -1,4 +1,4 @@
-//! Makes room when a write has found none. Only that shows a quota, or a disk that fills faster than it is watched.
+//! Makes room when a write has found none. Only that shows a file server's quota, or a disk that fills faster than it is watched.
 
 use std::{
     collections::BTreeMap,
@@ -18,7 +18,7 @@ use crate::{CorpusError, default_staging_root};
 
 /// After that the disk's own counts decide again.
 const FULL_DISK_LIMITS_FOR: Duration = Duration::from_secs(60);
-/// A quota shows only when it is used up, which harms whatever else the user writes at that moment.
+/// Such a quota shows only when it is used up, which harms whatever else the user writes at that moment.
 const QUOTA_LIMITS_FOR: Duration = Duration::from_secs(3600);
 
 /// Each `--staging` that this process has used.
@@ -116,7 +116,8 @@ impl Reservation {
     }
 }
 
-pub(super) fn note_root(root: &Path) {
+/// Lets a [needed write](needed_write) delete the mirrors under this `--staging` too.
+pub fn note_root(root: &Path) {
     ROOTS.lock().unwrap().entry(root.into()).or_default();
 }
 

@@ -601,6 +601,20 @@ fn an_automatic_sender_is_awaited_while_it_gets_on_and_keeps_its_number_when_it_
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_slow_fetch_of_the_manifest_does_not_hold_the_start_up() {
+    let mut meeting = with_automatic_senders();
+    meeting.pass(1, &[0, 1, 2, 3], &Stage::Waiting);
+    for second in 0..600 {
+        let (stage, bytes, total_bytes) = ("writing".into(), second << 20, 1500 << 20);
+        let fetching = Indexing { stage, bytes, total_bytes, ..Indexing::default() };
+        meeting.say(1, &ToHead::Report(Stage::Indexing(fetching)));
+        meeting.obey(&[0, 2, 3]);
+    }
+    assert!(meeting.start_of(0).is_some());
+}
+
+#[test]
 fn the_launch_begins_only_once_each_automatic_sender_has_the_first_ones_manifest() {
     let mut meeting = with_automatic_senders();
     meeting.pass(1, &[0, 1, 2, 3], &Stage::Waiting);
