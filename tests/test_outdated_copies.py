@@ -1,4 +1,4 @@
-"""No machine keeps a copy of a file that the corpus no longer has: no takedown could reach its samples."""
+"""Copies that an earlier job has left on a machine keep no sample from a takedown."""
 
 # ruff: noqa: F811
 
@@ -7,9 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from cluster import output_of, wait_until
+from cluster import Cluster, output_of, wait_until
 from counted_bucket import SHARD_OF, random_rows, tar_of
 from launches import finish
+from open_bugs import bug_shows
 from test_lasting_shares import ROOMY, await_workers
 from test_shares import small_disk  # noqa: F401
 from test_store_passes import RELAY, Job, job  # noqa: F401
@@ -86,3 +87,48 @@ def test_an_older_job_leaves_the_mirrors_of_a_later_one(job: Job) -> None:
     del job.objects["3.tar"]
     job.launch(*flags, hosts="a")
     await_deletion(job, later, kept=1)
+
+
+def files_with(folder: Path, data: bytes) -> list[Path]:
+    return [it for it in folder.rglob("*") if it.is_file() and data in it.read_bytes()]
+
+
+def take_down_and_block(folder: Path, corpus: object, keys: list[str]) -> tuple[object, ...]:
+    """Returns the flags of a job on the other samples."""
+    (folder / "keys").write_text("".join(f"{key}\n" for key in keys))
+    manifest = ("--manifest", folder / "manifest")
+    output_of("takedown", *manifest, "--keys", folder / "keys", "--no-wait")
+    output_of("index", corpus, "--no-staging", *manifest, "--view", "clean", "--block", folder / "keys")
+    return (*manifest, "--view", "clean")
+
+
+def test_a_former_sender_erases_a_takedown_that_lies_outside_the_view(job: Job) -> None:
+    job.objects.clear()
+    job.objects["a.tar"] = tar_of(rows := random_rows(0, 9))
+    flags, cache = ("--job", "j", "--senders", 1, *RELAY), job.site.folder / "a/cache"
+    job.launch(*flags, *job.manifest(), hosts="ab", **ROOMY)
+    wait_until(lambda: job.mirrors("a"), "the shard is mirrored")
+    finish(job.machines)
+    assert files_with(cache, rows[7])
+    job.launch(
+        *flags, *take_down_and_block(job.site.folder, job.corpus, ["a.tar/7"]), "--new-job", hosts="ba"
+    )
+    wait_until(lambda: rows[7] not in job.mirrors("a")[0].read_bytes(), "the sample is erased")
+    assert rows[8] in job.mirrors("a")[0].read_bytes()
+    assert "sender" not in job.machines[1].nodes()
+
+
+def test_a_relaunch_erases_a_takedown_in_the_folders_of_workers_that_it_does_without(tmp_path: Path) -> None:
+    (corpus := tmp_path / "corpus").mkdir()
+    (corpus / "a.tar").write_bytes(tar_of(rows := random_rows(0, 0.4)))
+    output_of("index", corpus, *(manifest := ("--manifest", tmp_path / "manifest")))
+    with Cluster(corpus, run := tmp_path / "run", 4, "--readers", 4, *manifest) as job:
+        key = min(job.epoch(0)["w3"].keys)
+    assert files_with(run / "workers/w3", row := rows[int(key.partition("/")[2])])
+    (tmp_path / "keys").write_text(key)
+    output_of("takedown", *manifest, "--keys", tmp_path / "keys", "--no-wait")
+    with Cluster(corpus, run, 2, "--readers", 4, *manifest) as job:
+        for epoch in (1, 2, 3):
+            job.epoch(epoch)
+        with bug_shows():
+            assert not files_with(run / "workers/w3", row)

@@ -699,6 +699,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Dropped rows stayed in unfinished copies, and in those with other columns](security/dropped-rows-stayed-in-other-copies.md)
 - [Dropped samples stayed in blocks that a data file had given back](security/dropped-samples-in-a-cut-tail.md)
 - [Dropped samples stayed in staging folders](security/dropped-samples-stayed-staged.md)
+- [A former sender kept taken-down samples](security/a-former-sender-kept-taken-down-samples.md)
 - [Hellos filled the master's memory](security/hellos-filled-the-masters-memory.md)
 - [Figures used up a master's room](security/figures-filled-the-masters-disk.md)
 - [A sender at localhost listened everywhere](security/localhost-listened-everywhere.md)

@@ -180,7 +180,7 @@ impl Launch {
                 self.note_a_new_job(start.job)?;
             }
             self.delete_unerasable_copies(&start);
-            self.delete_outdated_copies(&start);
+            self.tend_former_copies(&start);
             self.make_room_for_the_worker(&need, &start)?;
             let signals = signals.insert(Signals::catch()?);
             let mut session = Session::start(self, &start, &mut meeting.attendee, signals)?;

@@ -23,6 +23,7 @@ use reshuffle_program::{
     job_corpus::added_extension,
     logging,
     pinning::{self, ManifestPlace},
+    unchosen_eraser,
     units::show_bytes,
 };
 use reshuffle_store::{Disk, File, FolderDisk, MemoryDisk, file_system_of};
@@ -303,11 +304,12 @@ impl Launch {
         }
     }
 
-    /// A sender does this for itself. Any other machine may have had one in an earlier job.
-    pub(super) fn delete_outdated_copies(self: &Arc<Self>, start: &Start) {
+    /// Does for a machine that has had a sender what that would: deletes the copies of former files, and erases the samples
+    /// that are taken down and not the job's.
+    pub(super) fn tend_former_copies(self: &Arc<Self>, start: &Start) {
         let has_files = |it: &PathBuf| fs::read_dir(it).is_ok_and(|mut it| it.next().is_some());
-        let can_drop = self.args.job.grid.key().is_some();
-        if !can_drop || start.roles.has(NodeKind::Sender) || !self.staging_folders().iter().any(has_files) {
+        let can_erase = self.args.job.grid.key().is_some() || self.args.manifest.is_some();
+        if !can_erase || start.roles.has(NodeKind::Sender) || !self.staging_folders().iter().any(has_files) {
             return;
         }
         let (launch, job) = (self.clone(), start.job);
@@ -317,6 +319,9 @@ impl Launch {
             let given = launch.args.manifest.iter().flat_map(|it| it.open_as(corpus.view.as_ref()));
             let mut manifests = places.into_iter().flat_map(pinning::at_and_beside).chain(given);
             if let Some(manifest) = manifests.find(|it| launch.args.job.gives(job, it)) {
+                if let Some(place) = launch.args.manifest.clone() {
+                    unchosen_eraser::start(place, manifest.clone(), corpus.staging_root.clone(), false);
+                }
                 let folder = corpus.selecting_as(&manifest).staging_path();
                 delete_outdated_copies(&corpus.location, &manifest, &folder);
             }

@@ -13,12 +13,12 @@ use crate::{
 };
 
 const VIEW_IN_A_FOLDER_EVERY: Duration = Duration::from_secs(1);
-/// Every sender of a job asks.
+/// Every sender of a job asks, and in a shared home every machine.
 const OTHERWISE_EVERY: Duration = Duration::from_secs(30);
 
-pub fn start(place: ManifestPlace, view: Manifest, staging_root: Option<PathBuf>) {
+pub fn start(place: ManifestPlace, view: Manifest, staging_root: Option<PathBuf>, is_a_sender: bool) {
     let (roots, span) = (staging_roots(staging_root), tracing::Span::current());
-    let pause = if view.is_view() && matches!(place, ManifestPlace::Path(_)) {
+    let pause = if is_a_sender && view.is_view() && matches!(place, ManifestPlace::Path(_)) {
         VIEW_IN_A_FOLDER_EVERY
     } else {
         OTHERWISE_EVERY

@@ -7,7 +7,7 @@ So it did after a shard was renamed, on a machine that had lost its sender, and 
 
 **Cause.** Holders tidied only for a manifest that the launch had just made, and only if the lock was free. Erasure knows only the copies of files with the job's own paths and sizes.
 
-**Fix.** `staging/outdated.rs`. As a sender starts, a thread looks for copies that its manifest does not name. If there are any, it lists the corpus, and deletes those whose files are not there. It takes no lock. In a job with readers, `run` does the same on a machine with no sender.
+**Fix.** `staging/outdated.rs`. As a sender starts, a thread looks for copies that its manifest does not name. If there are any, it lists the corpus, and deletes those whose files are not there. It takes no lock. In a job with readers or `--manifest`, `run` does the same on a machine with no sender.
 
 | other option | why not |
 |---|---|

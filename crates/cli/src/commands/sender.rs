@@ -87,7 +87,7 @@ pub fn run(args: SenderSettings) -> Result<()> {
     let sizes = manifest.sizes().clone();
     let reader = shared.map_or_else(open, Ok)?;
     if let Some(place) = args.corpus.pinned()? {
-        unchosen_eraser::start(place, manifest.clone(), corpus.staging_root.clone());
+        unchosen_eraser::start(place, manifest.clone(), corpus.staging_root.clone(), true);
     }
     let manifests = JobManifests::new(manifest, Some(corpus.location.clone()), args.corpus.pinned()?);
     let (reader, on_goal, eraser) = ChangingCorpus::start(reader, manifests, &corpus);
