@@ -137,6 +137,24 @@ def test_a_running_job_loses_a_row_that_is_taken_down_under_a_new_name_and_readi
     assert keys_of(job, 1) == {"a.jsonl#0", "a.jsonl#2"}
 
 
+@pytest.mark.parametrize("may_list", [False, True])
+def test_an_added_row_is_taken_down_under_a_later_name_and_reading(
+    up: Up, store: Any, folder: Path, take_down_reading: Any, may_list: bool
+) -> None:
+    flags = ["--manifest", manifest := f"{store.url}/job"]
+    write(folder, {"web/a.jsonl": shard_of(0), "news/b.jsonl": shard_of(1, 2, 3)})
+    output_of("index", corpus := folder / "web", *flags)
+    job = up(1, "--job", "ours", "--readers", 2, *flags, corpus=corpus)
+    job.epoch(0)
+    job.command("corpus", "add", f"news={folder}/news")
+    everything = keys_of(job, 1)
+    shutil.copy(folder / "news/b.jsonl", corpus / "c.jsonl")
+    output_of("index", corpus, *flags, "--columns", "id")
+    store.may_list = may_list
+    take_down_reading(manifest, "c.jsonl#1", corpus)
+    assert everything - keys_of(job, 2) == {"news/b.jsonl#1"}
+
+
 def test_a_file_that_has_taken_a_former_ones_name_is_not_read_as_that(
     folder: Path, manifest: Path, index: Index, take_down_reading: Any
 ) -> None:

@@ -45,7 +45,7 @@ def place_named_in(error: str) -> str:
     [("web", "", False), ("other", "", False), ("other", "lang=de/", False), ("web", "", True)],
 )
 def test_an_added_row_is_taken_down_though_its_type_has_changed(
-    up: Callable[..., Cluster], folder: Path, take_down: TakeDown, name: str, inner: str, is_touched: bool
+    up: Up, folder: Path, listing: Listing, take_down: TakeDown, name: str, inner: str, is_touched: bool
 ) -> None:
     manifest, root = folder.with_name("job"), folder / inner
     flags = ["--source", f"web={folder}", "--manifest", manifest]
@@ -65,7 +65,8 @@ def test_an_added_row_is_taken_down_though_its_type_has_changed(
         later = pool.submit(keys_of, job, 2)
         if is_touched:
             error = wait_until(lambda: "other bytes" in (it := job.command("status")) and it, "the job asks")
-            take_down(place_named_in(error), ["1.parquet#2"])
+            keys = listing(["1.parquet#2"])
+            output_of("takedown", "--manifest", place_named_in(error), "--keys", keys, *flags[:2])
     assert everything - later.result() == {key}
 
 
@@ -586,6 +587,19 @@ def test_a_row_that_could_not_be_read_stops_jobs_when_its_file_returns_under_ano
     assert (done.returncode, '"renamed.jsonl#2"' in done.stderr) == (2, True)
     take_down(of_0_3_0, ["renamed.jsonl#2"])
     assert ids_in(folder, of_0_3_0) == [0, 1, *range(3, 16)]
+
+
+def test_index_learns_the_bytes_of_a_row_that_has_only_its_stored_hash(
+    folder: Path, of_0_3_0: Path, listing: Listing
+) -> None:
+    (folder / "x.jsonl").rename(away := folder.with_name("away"))
+    output_of("takedown", "--manifest", of_0_3_0, "--keys", listing(["x.jsonl#2"]), "--corpus", folder)
+    away.rename(folder / "x.jsonl")
+    for name, new in ("z.jsonl", 20), ("zz.jsonl", 21):
+        write(folder, {name: rows([new, 2])})
+        output_of("index", folder, "--manifest", of_0_3_0)
+        assert ids_in(folder, of_0_3_0) == [0, 1, *range(3, 16), *range(20, new + 1)]
+    assert len(list(of_0_3_0.parent.glob("job.takedown-*"))) == 2
 
 
 def test_a_row_that_could_not_be_read_is_known_in_another_shard(

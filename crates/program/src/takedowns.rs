@@ -374,8 +374,11 @@ impl Takedowns {
         former: Option<&Manifest>,
         corpus: &Location,
     ) -> Result<()> {
+        let down = self.down_in(whole)?;
+        let learnt = Takedown::learn_missing_hashes(&self.all(), (whole, &down), corpus)?;
+        self.repeat(Takedown::repeating, whole, &learnt)?;
         let were_down = former.filter(|_| whole.has_rows()).map(|it| self.down_in(it)).transpose()?;
-        let (down, open) = (self.down_in(whole)?, |digest| open_by_digest(&self.home, digest));
+        let (down, open) = (SampleSet::union([&down, &learnt]), |digest| open_by_digest(&self.home, digest));
         let read = Takedown::find_by_reading(
             &self.all(),
             (whole, &down),
@@ -394,7 +397,7 @@ impl Takedowns {
         takedowns.mark_new_bytes(&added.clone().added_as(NO_NAME), None, corpus)
     }
 
-    /// Makes a takedown of these samples of the `whole` manifest hold for each other one of the place, where only reading the
+    /// Makes a takedown of these samples of the `whole` manifest hold for each other one of the place, added ones too, where only reading the
     /// `corpus` finds its rows. Call it once that is written: an `index` that it does not see will then see the takedown.
     /// Returns the manifests for which it could not read a file, each with that file's path.
     pub fn carry_over(

@@ -8,10 +8,10 @@ use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    change_files::{decode, encode},
+    change_files::{ChangeFiles, Entry, Series, decode, encode},
     job_corpus::added_extension,
     pinning::ManifestPlace,
-    side_files::{FOUND, WITNESS},
+    side_files::{ADDED, FOUND, WITNESS},
 };
 
 /// Stands for the name that each job gives an added source, so that its keys match no other manifest's.
@@ -83,35 +83,54 @@ pub fn open_by_digest(home: &ManifestPlace, digest: [u8; 32]) -> Result<Option<M
     Ok(None)
 }
 
-/// Visits the manifest at `home` and each that is set aside there, apart from the one with this digest.
+/// Visits the manifest at `home`, each that is set aside there, and those of added sources, apart from the one with this digest.
 pub fn visit_all(
     home: &ManifestPlace,
     digest: [u8; 32],
     mut visit: impl FnMut(&ManifestPlace, &Manifest) -> Result<()>,
 ) -> Result<()> {
-    let mut seen = HashSet::from([set_aside_extension(digest)]);
-    // An `index` may meanwhile move a manifest from its suffix to `home`, and another one back.
-    for is_aside in [true, false, true] {
-        let starts = if is_aside { home.digests_set_aside()? } else { Vec::new() };
-        let extensions = starts.into_iter().map(|it| Some(format!("{:016x}", u64::from_be_bytes(it))));
-        for extension in extensions.chain((!is_aside).then_some(None)) {
-            if extension.as_ref().is_some_and(|it| seen.contains(it)) {
-                continue;
-            }
-            let place = extension.as_ref().map_or_else(|| home.clone(), |it| home.beside(it));
-            let manifest = match place.open_privately() {
-                Err(error) if error.is_transient() || error.is_denied() => return Err(error.into()),
-                Err(_) => continue,
-                Ok(manifest) => manifest,
-            };
-            // The manifests of a mixture's sources have such names too.
-            let own = set_aside_extension(manifest.digest());
-            if extension.is_none_or(|it| it == own) && !manifest.is_view() && seen.insert(own) {
-                visit(&place, &manifest)?;
-            }
+    let mut seen = HashSet::from([digest]);
+    let mut try_at = |extension: Option<&String>| {
+        let names = |digest| [set_aside_extension(digest), added_extension(digest)];
+        if extension.is_some_and(|own| seen.iter().any(|&it| names(it).contains(own))) {
+            return Ok(());
         }
+        let place = extension.map_or_else(|| home.clone(), |it| home.beside(it));
+        let manifest = match place.open_privately() {
+            Err(error) if error.is_transient() || error.is_denied() => return Err(error.into()),
+            Err(_) => return Ok(()),
+            Ok(manifest) => manifest,
+        };
+        // Drafts, and the manifests of a mixture's sources, have such names too.
+        let own = names(manifest.digest());
+        if extension.is_some_and(|it| !own.contains(it))
+            || manifest.is_view()
+            || !seen.insert(manifest.digest())
+        {
+            return Ok(());
+        }
+        visit(&place, &if extension == Some(&own[1]) { manifest.added_as(NO_NAME) } else { manifest })
+    };
+    let set_aside = || {
+        let name = |start| format!("{:016x}", u64::from_be_bytes(start));
+        home.digests_set_aside().map(|it| Vec::from_iter(it.into_iter().map(name)))
+    };
+    set_aside()?.iter().try_for_each(|it| try_at(Some(it)))?;
+    // An `index` may meanwhile move a manifest from its suffix to `home`, and another one back.
+    try_at(None)?;
+    [set_aside()?, added_extensions(home)?].concat().iter().try_for_each(|it| try_at(Some(it)))
+}
+
+/// Keys that may not list go by the jobs' change files.
+fn added_extensions(home: &ManifestPlace) -> Result<Vec<String>, CorpusError> {
+    if let Some(listed) = home.list(ADDED, Patience::Waits)? {
+        return Ok(listed.into_keys().map(|it| format!("{ADDED}{it}")).collect());
     }
-    Ok(())
+    let mut changes = Series::<Entry>::beside(home.into(), Patience::Waits);
+    changes.catch_up()?;
+    let additions =
+        changes.iter().flat_map(ChangeFiles::entries).flat_map(|it| it.1.settings.named_additions());
+    Ok(additions.map(|it| added_extension(it.1.digest)).collect())
 }
 
 fn at_hand(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Option<TakenSamples> {

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use reshuffle_corpus::{
-    CorpusError, Inspector, KeyList, Location, Manifest, NamedSource, Sources, manifest_cache, quoted,
+    CorpusError, KeyList, Location, Manifest, NamedSource, Sources, manifest_cache, quoted,
 };
 use reshuffle_master::LEASE;
 use reshuffle_plan::grid::SampleSet;
@@ -56,7 +56,7 @@ pub fn run(Args { manifest: place, keys, corpus, source, no_wait }: Args) -> Res
     let mut list = KeyList::open("--keys", &keys)?;
     let mut listed = HashMap::new();
     let after_tabs = read_distinct_keys(&mut list, &mut listed)?;
-    let (place, whole, is_added) = open(place)?;
+    let (place, whole) = open(place)?;
     if matches!(place.home()?, ManifestPlace::Path(path) if is_a_working_copy(&path)) {
         bail!(Refused(format!(
             "{place} is only a copy, in the cache or in a job's folder, where no job looks for takedowns; give the \
@@ -75,10 +75,8 @@ pub fn run(Args { manifest: place, keys, corpus, source, no_wait }: Args) -> Res
         true => error,
         false => Unconfirmed(format!("{error:#}")).into(),
     })?;
-    if !is_added {
-        carry_over(&mut takedowns, &whole, &samples, corpus.as_ref())
-            .map_err(|error| Unconfirmed(format!("it is written, but {error:#}")))?;
-    }
+    carry_over(&mut takedowns, &whole, &samples, corpus.as_ref())
+        .map_err(|error| Unconfirmed(format!("it is written, but {error:#}")))?;
     let seconds = HEARD_WITHIN.as_secs();
     if no_wait {
         logging::warning(&format!("running jobs may not have heard of it yet; all will have in {seconds} s"));
@@ -114,15 +112,15 @@ fn carry_over(
     Ok(())
 }
 
-/// The place beside which jobs look for takedowns, the manifest that has the keys, and whether that is of an added source.
-/// Such a one lies beside its job's.
-fn open(place: ManifestPlace) -> Result<(ManifestPlace, Manifest, bool)> {
+/// The place beside which jobs look for takedowns, and the manifest that has the keys. That of an added source lies
+/// beside its job's.
+fn open(place: ManifestPlace) -> Result<(ManifestPlace, Manifest)> {
     let whole = place.check_kind(None, place.open_privately()?)?;
     let (names, ending) = ([place.to_string(), place.home()?.to_string()], added_extension(whole.digest()));
     let first = names.iter().find_map(|it| it.strip_suffix(&ending)?.strip_suffix('.'));
     Ok(match first.and_then(ManifestPlace::recorded_as) {
-        Some(first) => (first, whole.added_as(NO_NAME), true),
-        None => (place, whole, false),
+        Some(first) => (first, whole.added_as(NO_NAME)),
+        None => (place, whole),
     })
 }
 
@@ -144,22 +142,7 @@ fn learn_missing_hashes(whole: &Manifest, samples: &SampleSet, corpus: Option<&L
                 quoted(first)
             ))
         })?;
-        let mut inspector = Inspector::with_manifest(corpus, whole, None)?;
-        // In this order few files are read twice.
-        unread.sort_by_key(|key| {
-            (
-                key.iter().rposition(|it| !it.is_ascii_digit()).map(|at| key[..at].to_vec()),
-                key.len(),
-                key.clone(),
-            )
-        });
-        let mut lost = Vec::new();
-        for key in unread {
-            match inspector.read_all(&[key]) {
-                Err(error @ CorpusError::Changed { .. }) => lost.push(error),
-                outcome => read.extend(outcome?.into_iter().flatten()),
-            }
-        }
+        let lost = whole.read_from_the_corpus(unread, corpus, &mut read)?;
         if let Some(first) = lost.first() {
             logging::warning(&format!("copies of {} samples may be missed, since {first}", lost.len()));
         }

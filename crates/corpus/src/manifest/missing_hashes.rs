@@ -8,7 +8,7 @@ use reshuffle_plan::{SampleId, grid::SampleSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{format::Origin, parts::locate, read::Manifest, sameness::Samples};
-use crate::{CorpusError, default_staging_root, staging::StagingFolder};
+use crate::{CorpusError, Inspector, Location, default_staging_root, staging::StagingFolder};
 
 impl Manifest {
     /// Those of these samples of a whole manifest that it cannot tell from others, since it lacks a hash of one of their
@@ -49,6 +49,31 @@ impl Manifest {
         }
         _ = self.0.contents.set(contents);
         Ok(())
+    }
+
+    /// Adds the samples with these keys to `read`. Returns why the `corpus` no longer has the others.
+    pub fn read_from_the_corpus(
+        &self,
+        mut keys: Vec<Vec<u8>>,
+        corpus: &Location,
+        read: &mut Vec<Vec<u8>>,
+    ) -> Result<Vec<CorpusError>, CorpusError> {
+        let (mut inspector, mut lost) = (Inspector::with_manifest(corpus, self, None)?, Vec::new());
+        // In this order few files are read twice.
+        keys.sort_by_cached_key(|key| {
+            (
+                key.iter().rposition(|it| !it.is_ascii_digit()).map(|at| key[..at].to_vec()),
+                key.len(),
+                key.clone(),
+            )
+        });
+        for key in keys {
+            match inspector.read_all(&[key]) {
+                Err(error @ CorpusError::Changed { .. }) => lost.push(error),
+                outcome => read.extend(outcome?.into_iter().flatten()),
+            }
+        }
+        Ok(lost)
     }
 
     /// Each of these samples of a whole manifest, if the user's cache has a sound staged copy of it.

@@ -346,6 +346,38 @@ impl Takedown {
         Ok((found.into_iter().collect(), unread.first_path()))
     }
 
+    /// The training samples of the `whole` manifest that are `down` by nothing but their stored hash, as 0.5.0 marked the rows of
+    /// older manifests, and their copies. It reads from the `corpus` those whose hashes the manifest lacks too.
+    pub fn learn_missing_hashes(
+        takedowns: &[&Self],
+        (whole, down): (&Manifest, &SampleSet),
+        corpus: &Location,
+    ) -> Result<SampleSet, CorpusError> {
+        let all = Samples::of(whole);
+        let mut rows = if all.has_rows() { all.with_ids(down)? } else { Vec::new() };
+        rows.retain(|it| it.content != Some(it.stored) && all.training_ids().contains(&it.id.0));
+        let by_key =
+            FxHashMap::from_iter(rows.iter().flat_map(|it| [(it.key, it.stored), (!it.key, it.stored)]));
+        let (mut bare, mut known) = (FxHashSet::default(), FxHashSet::default());
+        for (mark, &stored) in
+            takedowns.iter().flat_map(|it| it.marks()).filter_map(|it| Some((it, by_key.get(&it.key)?)))
+        {
+            if mark.content == stored { &mut bare } else { &mut known }.insert(stored);
+        }
+        rows.retain(|it| bare.contains(&it.stored) && !known.contains(&it.stored));
+        let keys = rows.iter().filter(|it| it.content.is_none()).map(|it| Ok(whole.label(it.id)?.key));
+        let (keys, mut read) = (keys.collect::<Result<Vec<_>, CorpusError>>()?, Vec::new());
+        if !keys.is_empty() {
+            whole.read_from_the_corpus(keys, corpus, &mut read)?;
+        }
+        if !read.is_empty() {
+            whole.learn_hashes_of(&read)?;
+        }
+        let mut rows = all.with_ids(&rows.iter().map(|it| it.id).collect())?;
+        rows.retain(|it| it.content.is_some());
+        Ok(with_hashes_of(&rows, &all, all.training_ids())?.iter().map(|it| it.id).collect())
+    }
+
     /// Of all takedowns that were made on this manifest.
     fn all_taken<'a>(
         takedowns: &[&Self],
