@@ -5,7 +5,7 @@
 **The rule.** Whichever of the two commands comes second makes the takedown hold.
 
 - `index` keeps a new manifest of rows under its suffix first, then reads the takedowns, and then publishes it.
-- `takedown` writes first, and then lists the manifests: those with a suffix, the present one, and those with a suffix again. It reads what each needs, and binds the rows that it finds by their ids there. With no `--corpus` it exits with 1 and asks for that.
+- `takedown` writes first, and then lists the manifests: those with a suffix, the present one, those with a suffix again, and those of added sources. It reads what each needs, and binds the rows that it finds by their ids there. With no `--corpus` it exits with 1 and asks for that.
 
 So one of them always sees the other, whenever either is killed. A former manifest's file may have been renamed since. Then the takedown's own file is read the former way.
 
@@ -23,7 +23,7 @@ So one of them always sees the other, whenever either is killed. A former manife
 
 **Cost.**
 
-- A takedown of rows opens every manifest that is set aside, so at a URL it downloads each once into the cache. It searches only those that have a file which its own lacks, and read one of the right size in another way.
+- A takedown of rows opens every manifest that is set aside or added, so at a URL it downloads each once into the cache. It searches only those that have a file which its own lacks, and read one of the right size in another way.
 - Shards of one size in a rolling window of partitions make it ask for `--corpus`, though the reading then finds nothing.
 - At a URL, `index` uploads a new manifest of rows twice, and no longer uploads the former one. The copy with the suffix stays.
 - A failed `index` leaves its draft under a suffix.

@@ -83,7 +83,9 @@ We had expected "either hash" to settle these. It does only under the same key: 
 It takes them from the user's staged copies, or else asks for `--corpus`. With the bytes it also finds copies in old shards without reading those: only the first four stored bytes depend on the key.
 A row that cannot be read any more keeps its stored hash, as in the takedowns that 0.5.0 made. A row with its number and sizes, in a file of the same size, then stops the job.
 
-**Left.** With only a stored hash, a copy in a file of another size is missed. So is a renamed row whose file has also changed its size, in a job on the old manifest.
+For those, `index` now learns the row's bytes if the corpus has it under the same key, and repeats the takedown with them. That reads only the rows that are down.
+
+**Left.** If the row is gone, only reading every row of its two sizes would tell. That was not built: after a large takedown it is most rows of every new shard, at each `index`. So with only a stored hash, a copy in a file of another size is missed. So is a renamed row whose file has also changed its size, in a job on the old manifest.
 
 **Cost,** not timed. A search makes one pass for each manifest that has takedowns, where it made one in all, and for rows it opens each of those manifests. The notes `found-*` spare launches that, but those of 0.5.0 no longer count, so run `index` once. Added sources have no notes.
 Stored jobs get the holes that they had missed.

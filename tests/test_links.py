@@ -314,6 +314,25 @@ def test_the_views_of_a_links_target_are_listed(
     assert "(it has good)" in refusal("run", *line, "--", "true")
 
 
+@of_the_file
+def test_new_machines_move_from_a_link_whose_target_has_moved_with_an_added_source(
+    up: Up, tmp_path: Path, folder: Path, samples: Samples, path: Path, take_down: TakeDown, link: Link
+) -> None:
+    gone, *rest = samples
+    line = [1, "--job", "ours", "--readers", 2, "--manifest"]
+    job = up(*line, link.given, corpus=folder)
+    job.epoch(0)
+    added = write_corpus(tmp_path / "news", 3, 77)
+    job.command("corpus", "add", f"news={tmp_path}/news")
+    take_down(link.given, [gone])
+    job.stop()
+    for copy in tmp_path.glob("cache/**/*.added-*"):
+        copy.unlink()
+    new = path.parent.rename(tmp_path / "new") / "job"
+    job = up(*line, new, "--moved-from", link.given, corpus=folder)
+    assert keys_of(job, 2) == {*rest, *(f"news/{it}" for it in added)}
+
+
 def test_a_takedown_through_a_link_to_an_added_sources_manifest_binds_the_job(
     up: Up, tmp_path: Path, folder: Path, samples: Samples, path: Path, take_down: TakeDown
 ) -> None:

@@ -4,6 +4,7 @@
 
 import os
 import shutil
+import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -264,6 +265,31 @@ def test_a_link_keeps_what_ties_its_takedown_to_a_row_once_its_target_is_deleted
     shutil.rmtree(second.parent)
     job.restart("m0")
     assert keys_of(job, 2) == {"a.jsonl#0", "a.jsonl#2"}
+
+
+@pytest.mark.parametrize("kind", ["takedown-", "found-"])
+def test_takedowns_and_their_notes_are_read_side_by_side(
+    store: Any, folder: Path, take_down: TakeDown, kind: str
+) -> None:
+    line = ["index", folder, "--manifest", manifest := f"{store.url}/job"]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*line)
+    take_down(manifest, ["a.jsonl#0"])
+    take_down(manifest, ["a.jsonl#1"])
+    write(folder, {"b.jsonl": shard_of(3)})
+    output_of(*line)
+    asked, are_both_asked, were_together = set(), threading.Event(), []
+
+    def answer_both_together(request: Any) -> None:
+        if request.command == "GET" and request.path.startswith(f"/job.{kind}"):
+            asked.add(request.path)
+            if len(asked) == 2:
+                are_both_asked.set()
+            were_together.append(are_both_asked.wait(30))
+
+    store.interfere = answer_both_together
+    assert visible(folder, manifest) == {"a.jsonl#2", "b.jsonl#0"}
+    assert set(were_together) == {True}
 
 
 def test_indexing_a_mixture_of_rows_again_reads_only_its_new_files(

@@ -78,7 +78,7 @@ pub use manifest::{
 };
 pub use mixture::{Joined, Member};
 pub use object_url::ObjectUrl;
-pub use parallel::start_the_pool;
+pub use parallel::{on_threads, start_the_pool};
 pub use progress::{IndexProgress, IndexStage};
 pub use selection::{Format, Selection, TokenWindow};
 pub use serving::{open, open_among, stage, take_up_share};

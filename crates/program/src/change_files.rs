@@ -237,6 +237,9 @@ impl<E: Kind> ChangeFiles<E> {
     /// If it `restores`, it writes back, as far as it can, the files that have gone since they were read.
     fn take_in(&mut self, survey: &Survey, version: &mut u64, restores: bool) -> Result<(), CorpusError> {
         self.has_seen_the_end = false;
+        let name = |number: usize| format!("{}{number}", E::STEM);
+        let new = survey.versions.range(self.files.len() + 1..).map(|it| name(*it.0));
+        let mut ahead = self.manifest.read_ahead(new.collect(), self.patience);
         for number in 1..=survey.highest.max(self.files.len()) {
             let (stamp, known) = (survey.versions.get(&number), self.files.get(number - 1));
             if stamp
@@ -249,7 +252,7 @@ impl<E: Kind> ChangeFiles<E> {
             {
                 _ = self.file(number).create(&entry.as_ref().map_or(PLACEHOLDER.into(), encode));
             }
-            match (self.read(number)?, self.files.get_mut(number - 1)) {
+            match (self.read(number, ahead.remove(&name(number)))?, self.files.get_mut(number - 1)) {
                 (Some(entry), Some(known)) => {
                     *version += u64::from(known.1 != entry);
                     *known = (stamp.cloned(), entry);
@@ -280,8 +283,9 @@ impl<E: Kind> ChangeFiles<E> {
         let number = self.files.len() + 1;
         let file = self.file(number);
         file.create(&encode(entry)).with_context(|| format!("cannot write {file}"))?;
-        let written =
-            self.read(number)?.with_context(|| format!("{file} is not there, though it was just written"))?;
+        let written = self
+            .read(number, None)?
+            .with_context(|| format!("{file} is not there, though it was just written"))?;
         self.files.push((None, written));
         Ok(())
     }
@@ -310,8 +314,9 @@ impl<E: Kind> ChangeFiles<E> {
     }
 
     #[allow(clippy::option_option, reason = "a file may be missing, or a placeholder")]
-    fn read(&self, number: usize) -> Result<Option<Option<E>>, CorpusError> {
-        let Some(bytes) = self.manifest.read_beside(&format!("{}{number}", E::STEM), self.patience)? else {
+    fn read(&self, number: usize, at_hand: Option<Vec<u8>>) -> Result<Option<Option<E>>, CorpusError> {
+        let read = || self.manifest.read_beside(&format!("{}{number}", E::STEM), self.patience);
+        let Some(bytes) = at_hand.map_or_else(read, |it| Ok(Some(it)))? else {
             return Ok(None);
         };
         if bytes.trim_ascii() == PLACEHOLDER {

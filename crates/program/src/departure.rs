@@ -126,7 +126,7 @@ impl Move {
             trying.withheld = is_there.filter(|&it| it).map(|_| "they do not answer".into());
         }
         let (mut takedowns, mut changes) =
-            (Takedowns::beside(former.clone()), ChangesOfJob::beside(former.clone(), job));
+            (Takedowns::beside(former.clone()).moved_to(place), ChangesOfJob::beside(former.clone(), job));
         // What lies beside a manifest that is gone is read all the same.
         let failure = [takedowns.catch_up(), changes.catch_up()].into_iter().find_map(Result::err);
         let failure = failure.map(|it| (failure_of(&it), exists()));

@@ -8,11 +8,13 @@ use std::{
     io::{self, ErrorKind, Read, Write},
     os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
+    sync::Mutex,
 };
 
 use anyhow::{Context, Result};
 use reshuffle_corpus::{
-    Content, CorpusError, Location, Patience, SharedManifest, Stamp, globs_for_own_files, set_aside_extension,
+    Content, CorpusError, Location, Patience, SharedManifest, Stamp, globs_for_own_files, on_threads,
+    set_aside_extension,
 };
 use reshuffle_folder::{create_anew, create_parents, open_input};
 
@@ -31,6 +33,7 @@ const STEMS: [&str; 7] = [CHANGE, TAKEDOWN, WITNESS, REACHED, ADDED, VIEW, FOUND
 /// The extensions of the manifests that were set aside from a URL, one on each line.
 const SET_ASIDE: &str = "made-aside";
 const MOST_LINKS: usize = 40;
+const READS_AT_ONCE: usize = 16;
 
 impl ManifestPlace {
     /// Where any links lead, and where a manifest that was set aside lay. The files of its jobs are beside that.
@@ -189,6 +192,23 @@ impl ManifestPlace {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(cause) => Err(unreadable(&path, cause)),
         }
+    }
+
+    /// Reads several files of a store side by side, by their extensions. It leaves out whatever it cannot read.
+    pub(crate) fn read_ahead(
+        &self,
+        extensions: Vec<String>,
+        patience: Patience,
+    ) -> BTreeMap<String, Vec<u8>> {
+        let read = Mutex::new(BTreeMap::new());
+        if matches!(self, Self::Url(_)) && extensions.len() > 1 {
+            _ = on_threads(READS_AT_ONCE, extensions, |it| {
+                let bytes = self.read_beside(&it, patience)?;
+                read.lock().expect("no holder panics").extend(bytes.map(|bytes| (it, bytes)));
+                Ok::<_, CorpusError>(())
+            });
+        }
+        read.into_inner().expect("no holder panics")
     }
 
     /// Returns once it is whole and durable. Does nothing if somebody else has written it first.

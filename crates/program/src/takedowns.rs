@@ -63,6 +63,8 @@ pub struct Takedowns {
     home: ManifestPlace,
     places: Series<Takedown>,
     is_of_a_copy: bool,
+    /// Where the manifests that they need may have been moved to.
+    moved_to: Option<ManifestPlace>,
     /// How many takedowns of other manifests there were when [`Self::follow_into`] began.
     followed: usize,
 }
@@ -71,6 +73,12 @@ impl Takedowns {
     /// Reads nothing yet, and never waits for a store that is down.
     pub fn beside(course: impl Into<Course>) -> Self {
         Self::with(course.into(), Patience::Reports)
+    }
+
+    /// For the former places of a job that is moving to this `place`.
+    #[must_use]
+    pub(crate) fn moved_to(self, place: Option<&ManifestPlace>) -> Self {
+        Self { moved_to: place.and_then(|it| it.home().ok()), ..self }
     }
 
     fn with(mut course: Course, patience: Patience) -> Self {
@@ -85,7 +93,7 @@ impl Takedowns {
         }
         let manifest = course.given.clone();
         let places = Series::beside(course, patience);
-        Self { home: manifest.clone(), manifest, places, is_of_a_copy, followed: 0 }
+        Self { home: manifest.clone(), manifest, places, is_of_a_copy, moved_to: None, followed: 0 }
     }
 
     /// As [`Self::catch_up`], at the places of a job's `trail`. It adds those to which links now lead.
@@ -139,7 +147,7 @@ impl Takedowns {
     }
 
     fn names(&self) -> Vec<ManifestPlace> {
-        self.places.iter().map(|it| it.manifest.clone()).collect()
+        self.places.iter().map(|it| it.manifest.clone()).chain(self.moved_to.clone()).collect()
     }
 
     pub fn is_empty(&self) -> bool {

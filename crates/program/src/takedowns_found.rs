@@ -33,7 +33,7 @@ pub fn find_all(
     home: &ManifestPlace,
     elsewhere: &[ManifestPlace],
 ) -> Result<Vec<TakenSamples>, CorpusError> {
-    let known = Vec::from_iter(takedowns.iter().map(|it| at_hand(it, whole, home)));
+    let known = at_hand(takedowns, whole, home);
     let others = Vec::from_iter(takedowns.iter().zip(&known).filter(|it| it.1.is_none()).map(|it| *it.0));
     let open = |digest| {
         let elsewhere = elsewhere.iter().filter(|it| it.to_string() != home.to_string());
@@ -45,8 +45,10 @@ pub fn find_all(
 
 /// Writes the notes that are missing, and those in which a former manifest may since have settled a sample.
 pub fn note_all(takedowns: &[&Takedown], whole: &Manifest, home: &ManifestPlace) -> Result<()> {
-    let lacks_a_note = |it: &&Takedown| at_hand(it, whole, home).is_none_or(|it| !it.rewritten.is_empty());
-    let takedowns = Vec::from_iter(takedowns.iter().copied().filter(lacks_a_note));
+    let notes = takedowns.iter().zip(at_hand(takedowns, whole, home));
+    let takedowns = Vec::from_iter(
+        notes.filter(|it| it.1.as_ref().is_none_or(|it| !it.rewritten.is_empty())).map(|it| *it.0),
+    );
     let found = Takedown::find_all(&takedowns, whole, &|digest| open_by_digest(home, digest))?;
     for (takedown, found) in takedowns.iter().zip(found) {
         let name = name_of(takedown, whole);
@@ -133,13 +135,19 @@ fn added_extensions(home: &ManifestPlace) -> Result<Vec<String>, CorpusError> {
     Ok(additions.map(|it| added_extension(it.1.digest)).collect())
 }
 
-fn at_hand(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Option<TakenSamples> {
-    if let Some(samples) = takedown.samples_in(whole.digest()) {
-        return Some(TakenSamples { samples: samples.clone(), ..TakenSamples::default() });
-    }
-    let name = name_of(takedown, whole);
-    let note: Note = decode(&home.read_beside(&name, Patience::Reports).ok()??)?;
-    (note.name == name).then_some(note.found)
+/// What is known of each takedown with no search.
+fn at_hand(takedowns: &[&Takedown], whole: &Manifest, home: &ManifestPlace) -> Vec<Option<TakenSamples>> {
+    let others = takedowns.iter().filter(|it| it.made_on() != whole.digest());
+    let mut ahead = home.read_ahead(others.map(|it| name_of(it, whole)).collect(), Patience::Reports);
+    let known = |takedown: &&Takedown| {
+        if let Some(samples) = takedown.samples_in(whole.digest()) {
+            return Some(TakenSamples { samples: samples.clone(), ..TakenSamples::default() });
+        }
+        let name = name_of(takedown, whole);
+        let bytes = ahead.remove(&name).or_else(|| home.read_beside(&name, Patience::Reports).ok()?)?;
+        decode::<Note>(&bytes).filter(|it| it.name == name).map(|it| it.found)
+    };
+    takedowns.iter().map(known).collect()
 }
 
 fn name_of(takedown: &Takedown, whole: &Manifest) -> String {
