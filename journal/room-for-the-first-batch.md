@@ -65,3 +65,16 @@ Seconds until the command starts, on a busy computer, in turn:
 
 [A reply that trickles](bugs/corpus/a-reply-that-trickled.md) was already asked for again, but only after 2 s. Half a second is now enough if an even share of the process's pace would have brought 10 MB meanwhile, which on such a port holds only for the last few bodies. It cost at most 0.4% more bytes and six requests.
 Fewer ranges at once would remove the losses. That was not built: a far store that is slow on each connection looks like a narrow port, and needs more of them.
+
+On 32 idle cores again, in five runs in turn:
+
+| | 0.5.0 | 46b028e54 |
+|---|---|---|
+| default flags: the command starts | 5.44, 8.91, 6.05, 5.77, 5.72 | 5.54, 6.01, 5.54, 5.63, 5.75 |
+| the same: the end of epoch 0 | 8.76, 12.21, 9.41, 9.05, 9.00 | 8.92, 9.44, 8.79, 8.91, 9.08 |
+| that over WebDataset's, in the same run | 1.29, 1.75, 1.41, 1.41, 1.37 | 1.13, 1.39, 1.34, 1.27, 1.30 |
+| manifest and early start: the first batch | 5.83, 6.24, 6.07, 5.92, 4.15 | 4.15, 4.04, 4.10, 4.82, 4.16 |
+| the same: the end of epoch 0 | 8.52, 8.63, 8.60, 8.44, 8.71 | 9.14, 9.21, 8.95, 9.38, 9.51 |
+| WebDataset: the end of epoch 0 | 6.78, 6.98, 6.68, 6.40, 6.58 | 7.92, 6.81, 6.58, 7.03, 6.97 |
+
+The aim of 1.5 is met in every run, with or without an early start. The default's median is within 0.5.0's range, so what the change removes is the bad runs.
