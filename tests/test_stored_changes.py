@@ -14,7 +14,7 @@ from stored_state import EPOCH, keys_of, moved_from, unpack
 from test_confirmed_changes import await_no_manifest
 
 
-@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 @pytest.mark.parametrize("run", ["up", "new"])
 def test_a_job_has_its_stored_changes_on_its_own_machine_and_on_a_new_one(
     tmp_path: Path, version: str, run: str

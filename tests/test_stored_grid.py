@@ -8,7 +8,7 @@ import pytest
 from stored_grid import batches_of, job_in, loader_of, stream_of
 from stored_state import EPOCH, keys_of, unpack
 
-VERSIONS = ["0.3.0", "0.4.0", "0.5.0"]
+VERSIONS = ["0.3.0", "0.4.0", "0.5.0", "0.6.0"]
 
 
 @pytest.fixture(params=VERSIONS)

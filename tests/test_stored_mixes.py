@@ -10,7 +10,7 @@ from stored_mixes import BLOCKED, TAKEN_DOWN, job_in
 from stored_state import EPOCH, keys_of, moved_from, unpack
 
 
-@pytest.mark.parametrize("version", ["0.5.0"])
+@pytest.mark.parametrize("version", ["0.5.0", "0.6.0"])
 @pytest.mark.parametrize("run", ["up", "new"])
 def test_a_view_its_mixes_and_a_takedown_hold_on_the_stored_disks_and_on_new_ones(tmp_path, version, run):
     saved = unpack(f"{version}-mixes", tmp_path)

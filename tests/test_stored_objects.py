@@ -9,7 +9,7 @@ from stored_objects import first_keys, job_in, make_objects
 from stored_state import unpack
 
 
-@pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.5.0", "0.6.0"])
 def test_stored_objects_and_this_versions_give_the_same_keys(tmp_path, version):
     saved = unpack(f"{version}-objects", tmp_path)
     assert saved["begun"][0] == saved["new"][1]

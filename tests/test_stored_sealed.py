@@ -20,7 +20,7 @@ def kind(request):
     return request.param
 
 
-@pytest.fixture(params=["0.4.0", "0.5.0"])
+@pytest.fixture(params=["0.4.0", "0.5.0", "0.6.0"])
 def saved(request, tmp_path, kind, monkeypatch):
     saved = unpack(f"{request.param}-sealed", tmp_path)[kind]
     if kind == "readers":

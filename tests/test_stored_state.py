@@ -14,7 +14,7 @@ from cluster import Cluster, assert_whole, status_at
 from launches import assert_refused_by_all, finish, train
 from stored_state import BATCH, EPOCH, MACHINES, WORKERS, dataset_of, keys_of, keys_on, loader_of, unpack
 
-VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
 
 
 @pytest.fixture(params=VERSIONS)
@@ -102,7 +102,7 @@ def test_run_goes_on_from_its_stored_disks_though_it_cannot_see_the_corpus(site,
     assert keys_on(site.launch(MACHINES, *flags), EPOCH) == saved["run"]
 
 
-@pytest.mark.parametrize("saved", ["0.3.0", "0.4.0", "0.5.0"], indirect=True)
+@pytest.mark.parametrize("saved", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"], indirect=True)
 def test_with_no_corpus_in_sight_a_job_goes_on_and_a_new_seed_keeps_its_samples(site, saved):
     shutil.copy(site.folder / "up/manifest", site.folder)
     (site.folder / "corpus").rename(site.folder / "on the far side")
