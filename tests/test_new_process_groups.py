@@ -1,7 +1,9 @@
 """Datasets that outlive the process group among which they divide their samples."""
 
 import copy
+import multiprocessing
 import os
+import pickle
 from functools import partial
 from itertools import chain, islice, product
 from unittest.mock import patch
@@ -265,8 +267,9 @@ def test_a_loader_that_was_asked_before_the_process_group_divides_its_first_epoc
     run_group(tmp_path, partial(ask_before_the_group, tmp_path, keys), [socket] * 2)
 
 
-def read_on_after_the_group(folder, rank, socket):
+def read_on_after_the_group(folder, inherited, rank, socket):
     leave_group()
+    os.environ.update(inherited)
     (dataset := dataset_at(socket)).set_epoch(0)
     begun = [iter(EpochLoader(DataLoader(dataset_at(socket), 4))), iter(Stream(dataset_at(socket)))]
     list(map(next, begun))
@@ -279,10 +282,11 @@ def read_on_after_the_group(folder, rank, socket):
     assert len(list(DataLoader(dataset, 4))) == 12
 
 
-def test_an_epoch_from_before_the_process_group_is_not_read_whole_by_every_rank(up, tmp_path):
+@pytest.mark.parametrize("inherited", [{}, {"LOCAL_RANK": "0", "LOCAL_WORLD_SIZE": "1"}])
+def test_an_epoch_from_before_the_process_group_is_not_read_whole_by_every_rank(up, tmp_path, inherited):
     write_corpus(tmp_path / "even", 96, 200)
     socket = up(1, corpus=tmp_path / "even").socket("w0")
-    run_group(tmp_path, partial(read_on_after_the_group, tmp_path), [socket] * 2)
+    run_group(tmp_path, partial(read_on_after_the_group, tmp_path, inherited), [socket] * 2)
 
 
 def start_processes_before_the_group(folder, keys, method, rank, socket):
@@ -352,6 +356,29 @@ def test_an_early_validation_is_not_refused_for_a_dp_rank_from_before_a_restart(
     run_group(tmp_path, check, [up(1, "--validation", "val").socket("w0")] * 2)
     with bug_shows():
         assert notes_of_ranks(tmp_path, "outcome") == ["read", "read"]
+
+
+def pickle_the_split(folder, rank, socket):
+    """A process that the rank spawns may read its share."""
+    dataset = ValidationDataset(socket, transform=key_of)
+    (folder / f"split{rank}").write_bytes(pickle.dumps(dataset))
+    if not rank:
+        with multiprocessing.get_context("spawn").Pool(1) as pool:
+            assert pool.apply(list, [dataset]) == list(dataset)
+
+
+def test_a_dataset_from_a_checkpoint_does_not_keep_one_ranks_share(up, corpus, tmp_path):
+    write_split(tmp_path / "corpus", 16)
+    run_group(tmp_path, partial(pickle_the_split, tmp_path), [up(1, "--validation", "val").socket("w0")] * 2)
+    assert_refused(partial(list, pickle.loads((tmp_path / "split0").read_bytes())))
+
+
+def test_a_dataset_from_a_checkpoint_reads_from_a_later_launchs_worker(up, monkeypatch):
+    monkeypatch.setenv("RESHUFFLE_SOCKET", str((first := up(1)).socket("w0")))
+    pickled = pickle.dumps(Dataset(tail="pad"))
+    monkeypatch.setenv("RESHUFFLE_SOCKET", str((second := up(1)).socket("w0")))
+    with bug_shows():
+        assert str(pickle.loads(pickled)._socket) == str(second.socket("w0")) != str(first.socket("w0"))
 
 
 def training_calls(socket):

@@ -10,7 +10,7 @@ import torch.distributed as dist
 
 import reshuffle
 from cluster import run_group
-from loop_judge import new_loader, places_in
+from loop_judge import Places, new_loader, places_in
 from open_bugs import bug_shows
 from reshuffle._course import Course
 from test_epoch_loader import ORDER, train
@@ -138,6 +138,18 @@ def test_a_look_through_a_whole_resumed_pass_of_marks_skips_no_batch(socket):
             trained += places_in([batch])
         with bug_shows():
             assert trained[:101] == ORDER[:101]
+
+
+def test_a_look_at_an_earlier_epoch_keeps_a_datasets_loaded_state(socket):
+    (saving := Places(socket)).set_epoch(1)
+    state = saving.state_dict(consumed=len(list(islice(saving, 40))))
+    (dataset := Places(socket)).load_state_dict(state)
+    with suppress(reshuffle.PositionUnknown):
+        dataset.set_epoch(0)
+        dataset[0]
+        dataset.set_epoch(1)
+        with bug_shows():
+            assert len(dataset) == 101 - 40
 
 
 def ask_after_an_uneven_filter(wrapper, names_epochs, rank, socket):

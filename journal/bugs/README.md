@@ -148,6 +148,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A paused store parted the ranks' counts](trainers/a-paused-store-parted-the-counts.md)
 - [A second fit of one Trainer skipped an epoch](trainers/a-second-fit-skipped-an-epoch.md)
 - [A resumed validation read only part of the split](trainers/a-resumed-validation-was-partial.md)
+- [A dataset from a checkpoint kept one rank's share](trainers/a-pickled-dataset-kept-its-ranks.md)
+- [A look at another epoch dropped a loaded state](trainers/a-look-dropped-a-loaded-state.md)
 - [A private job's dead worker stayed dead](trainers/a-private-jobs-worker-stayed-dead.md)
 - [A new loader hid a prefetcher's error](trainers/a-new-loader-hid-a-prefetchers-error.md)
 

@@ -9,5 +9,6 @@ So did a plain dataset whose only `set_epoch` came before the group, and a `Stre
 
 **Fix.** The guess is noted, and is void once a group has more ranks than it counted on. An `EpochLoader` then opens its span again, and a `ValidationLoader` lays out its batches again.
 A plain loader, an iterator that has begun and a `Stream` cannot ask the other ranks, so they raise. A dataset still allows a look at the first batches.
+A `LOCAL_WORLD_SIZE` of 1 counts as no word in a spawned process, which may have inherited it from a launcher's only one.
 
 **Tests.** `test_a_loader_that_was_asked_before_the_process_group_divides_its_first_epoch`, `test_an_epoch_from_before_the_process_group_is_not_read_whole_by_every_rank`.

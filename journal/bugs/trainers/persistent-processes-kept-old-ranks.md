@@ -14,6 +14,6 @@ Validation did likewise. With a later `dp_rank` it was an `IndexError`.
 | The ranks beside the cursor | Validation has no cursor, and `join_group` changes the ranks without moving it. |
 | A log for each dataset | Built first. It is a fifth file, and a fork server can pass on only about 250, so 60 datasets would no longer fit. All of a process's datasets now share one. |
 
-**Cost.** Two system calls for each read in a loader's process.
+**Cost.** A look at eight bytes of shared memory for each read in a loader's process. The first version read the log each time, which took two system calls.
 
 **Test.** `test_persistent_processes_follow_the_ranks_that_their_dataset_learns_later`.

@@ -1,6 +1,7 @@
 """What the training and the validation dataset share: the local worker, and this rank's place at it."""
 
 import logging
+import multiprocessing
 import os
 import time
 import uuid
@@ -104,7 +105,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
 
     def _guesses_rank(self) -> bool:
         """Whether it takes this for the machine's only rank, just because nothing has said otherwise yet."""
-        return self._needs_group and not self._ranks.by_worker and "LOCAL_WORLD_SIZE" not in os.environ
+        return self._needs_group and not self._ranks.by_worker and not _is_rank_in_environment()
 
     def _lacks_ranks(self) -> bool:
         """Whether a process group has been made since the dataset, and nothing says where its ranks are.
@@ -118,7 +119,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         if ranks := _learnt.get(dist.group.WORLD, {}).get(self._socket):
             self._take_ranks(ranks)
             self._known_group = KnownGroup.present()
-        return ranks is None and "LOCAL_WORLD_SIZE" not in os.environ
+        return ranks is None and not _is_rank_in_environment()
 
     def _join_replica(self, dp_rank: int | None) -> Replica | None:
         """Finds the ranks that share this one's `dp_rank`, and counts them as one. A collective call."""
@@ -197,6 +198,13 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
 
     def _item(self, key: str, sample: bytes) -> T:
         return cast(T, (key, sample)) if self.transform is None else self.transform(key, sample)
+
+
+def _is_rank_in_environment() -> bool:
+    """A launcher's only process on a machine may spawn the real ranks, which inherit its variables."""
+    if (local_ranks := os.environ.get("LOCAL_WORLD_SIZE")) != "1":
+        return local_ranks is not None
+    return multiprocessing.parent_process() is None or torch.utils.data.get_worker_info() is not None
 
 
 def _transform_error(error: Exception, key: str) -> Error:
