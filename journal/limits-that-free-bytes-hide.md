@@ -15,7 +15,7 @@ Mirrors [take all of a disk but a tenth](mirrors-that-give-way.md#room), by `sta
 | limit | asked by | tried on |
 |---|---|---|
 | a btrfs subvolume's quota | its figures in sysfs | a real one |
-| a user's or group's quota on ext4 or XFS | `quotactl`, if the mount's options name one | **nothing:** our kernel has no such quotas. If the call fails, all is as before |
+| a user's or group's quota on ext4 or XFS | `quotactl`, if the mount's options name one | **no real quota,** since our kernel has none of these. `strace` shows the right calls, and when they fail all is as before |
 | an `emptyDir` | the mount's root has that name; 15% of the disk then stays free | a bind mount of that name, and no kubelet |
 | memory | `MemAvailable`, and each control group's limit less what is not cache | made-up files in their places |
 
