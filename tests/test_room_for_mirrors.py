@@ -130,10 +130,9 @@ def test_no_mirror_is_made_in_memory_that_the_machine_lacks(job: Job, tmp_path: 
     assert 0 < max(it.stat().st_size for it in staging.rglob("*.mirror")) < 4e6
 
 
-def fill_with_a_mirror(cache: Path) -> Path:
-    """Leaves only a few blocks of the disk free."""
+def fill_with_a_mirror(cache: Path, bytes_left: int) -> Path:
     (mirror := cache / f"reshuffle/staged/other/{'0' * 32}.mirror").parent.mkdir(parents=True, mode=0o700)
-    mirror.write_bytes(bytes(shutil.disk_usage(cache).free - (16 << 10)))
+    mirror.write_bytes(bytes(shutil.disk_usage(cache).free - bytes_left))
     return mirror
 
 
@@ -143,22 +142,22 @@ def test_mirrors_give_way_to_a_view(job: Job, tmp_path: Path) -> None:
     job.mount(disk := tmp_path / "disk", 4 << 20)
     index = ("index", "s3://bucket", "--manifest", disk / "manifest", "--staging", disk / "reshuffle/staged")
     output_of(*index)
-    mirror = fill_with_a_mirror(disk)
+    mirror = fill_with_a_mirror(disk, 16 << 10)
     (keys := tmp_path / "keys").write_text("a.tar/7\n")
     assert "the view v has 1 samples" in output_of(*index, "--select", keys, "--view", "v")
     assert not mirror.exists()
 
 
-def test_mirrors_give_way_to_a_mixtures_manifest(
-    job: Job, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_mirrors_give_way_to_a_mixtures_manifest(job: Job, tmp_path: Path) -> None:
     job.objects.clear()
-    job.objects |= {f"{name}/a.tar": tar_of(random_rows(name, 0.1, 100)) for name in "xy"}
+    job.objects |= {f"{name}/a.tar": tar_of(random_rows(name, 0.1, 100)) for name in "stuvwxyz"}
     job.mount(disk := tmp_path / "disk", 4 << 20)
-    monkeypatch.setenv("XDG_CACHE_HOME", str(disk))
-    index = ("index", "--source", "x=s3://bucket/x", "--source", "y=s3://bucket/y", "--manifest")
-    # This leaves each source's own manifest in the cache, so that only the mixture's is still to be written.
-    output_of(*index, tmp_path / "elsewhere")
-    mirror = fill_with_a_mirror(disk)
-    assert "2000 samples" in output_of(*index, disk / "manifest")
+    sources = [word for name in "stuvwxyz" for word in ("--source", f"{name}=s3://bucket/{name}")]
+    index = ("index", *sources, "--manifest", disk / "manifest", "--staging", disk / "reshuffle/staged")
+    output_of(*index)
+    # The sources' own manifests stay, and there is room to write each of them again.
+    half = (disk / "manifest").stat().st_size // 2
+    (disk / "manifest").unlink()
+    mirror = fill_with_a_mirror(disk, half)
+    assert "8000 samples" in output_of(*index)
     assert not mirror.exists()
