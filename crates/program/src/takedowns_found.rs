@@ -8,10 +8,10 @@ use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    change_files::{decode, encode},
+    change_files::{ChangeFiles, Entry, Series, decode, encode},
     job_corpus::added_extension,
     pinning::ManifestPlace,
-    side_files::{FOUND, WITNESS},
+    side_files::{ADDED, FOUND, WITNESS},
 };
 
 /// Stands for the name that each job gives an added source, so that its keys match no other manifest's.
@@ -33,7 +33,7 @@ pub fn find_all(
     home: &ManifestPlace,
     elsewhere: &[ManifestPlace],
 ) -> Result<Vec<TakenSamples>, CorpusError> {
-    let known = Vec::from_iter(takedowns.iter().map(|it| at_hand(it, whole, home)));
+    let known = at_hand(takedowns, whole, home);
     let others = Vec::from_iter(takedowns.iter().zip(&known).filter(|it| it.1.is_none()).map(|it| *it.0));
     let open = |digest| {
         let elsewhere = elsewhere.iter().filter(|it| it.to_string() != home.to_string());
@@ -45,8 +45,10 @@ pub fn find_all(
 
 /// Writes the notes that are missing, and those in which a former manifest may since have settled a sample.
 pub fn note_all(takedowns: &[&Takedown], whole: &Manifest, home: &ManifestPlace) -> Result<()> {
-    let lacks_a_note = |it: &&Takedown| at_hand(it, whole, home).is_none_or(|it| !it.rewritten.is_empty());
-    let takedowns = Vec::from_iter(takedowns.iter().copied().filter(lacks_a_note));
+    let notes = takedowns.iter().zip(at_hand(takedowns, whole, home));
+    let takedowns = Vec::from_iter(
+        notes.filter(|it| it.1.as_ref().is_none_or(|it| !it.rewritten.is_empty())).map(|it| *it.0),
+    );
     let found = Takedown::find_all(&takedowns, whole, &|digest| open_by_digest(home, digest))?;
     for (takedown, found) in takedowns.iter().zip(found) {
         let name = name_of(takedown, whole);
@@ -83,44 +85,69 @@ pub fn open_by_digest(home: &ManifestPlace, digest: [u8; 32]) -> Result<Option<M
     Ok(None)
 }
 
-/// Visits the manifest at `home` and each that is set aside there, apart from the one with this digest.
+/// Visits the manifest at `home`, each that is set aside there, and those of added sources, apart from the one with this digest.
 pub fn visit_all(
     home: &ManifestPlace,
     digest: [u8; 32],
     mut visit: impl FnMut(&ManifestPlace, &Manifest) -> Result<()>,
 ) -> Result<()> {
-    let mut seen = HashSet::from([set_aside_extension(digest)]);
-    // An `index` may meanwhile move a manifest from its suffix to `home`, and another one back.
-    for is_aside in [true, false, true] {
-        let starts = if is_aside { home.digests_set_aside()? } else { Vec::new() };
-        let extensions = starts.into_iter().map(|it| Some(format!("{:016x}", u64::from_be_bytes(it))));
-        for extension in extensions.chain((!is_aside).then_some(None)) {
-            if extension.as_ref().is_some_and(|it| seen.contains(it)) {
-                continue;
-            }
-            let place = extension.as_ref().map_or_else(|| home.clone(), |it| home.beside(it));
-            let manifest = match place.open_privately() {
-                Err(error) if error.is_transient() || error.is_denied() => return Err(error.into()),
-                Err(_) => continue,
-                Ok(manifest) => manifest,
-            };
-            // The manifests of a mixture's sources have such names too.
-            let own = set_aside_extension(manifest.digest());
-            if extension.is_none_or(|it| it == own) && !manifest.is_view() && seen.insert(own) {
-                visit(&place, &manifest)?;
-            }
+    let mut seen = HashSet::from([digest]);
+    let mut try_at = |extension: Option<&String>| {
+        let names = |digest| [set_aside_extension(digest), added_extension(digest)];
+        if extension.is_some_and(|own| seen.iter().any(|&it| names(it).contains(own))) {
+            return Ok(());
         }
-    }
-    Ok(())
+        let place = extension.map_or_else(|| home.clone(), |it| home.beside(it));
+        let manifest = match place.open_privately() {
+            Err(error) if error.is_transient() || error.is_denied() => return Err(error.into()),
+            Err(_) => return Ok(()),
+            Ok(manifest) => manifest,
+        };
+        // Drafts, and the manifests of a mixture's sources, have such names too.
+        let own = names(manifest.digest());
+        if extension.is_some_and(|it| !own.contains(it))
+            || manifest.is_view()
+            || !seen.insert(manifest.digest())
+        {
+            return Ok(());
+        }
+        visit(&place, &if extension == Some(&own[1]) { manifest.added_as(NO_NAME) } else { manifest })
+    };
+    let set_aside = || {
+        let name = |start| format!("{:016x}", u64::from_be_bytes(start));
+        home.digests_set_aside().map(|it| Vec::from_iter(it.into_iter().map(name)))
+    };
+    set_aside()?.iter().try_for_each(|it| try_at(Some(it)))?;
+    // An `index` may meanwhile move a manifest from its suffix to `home`, and another one back.
+    try_at(None)?;
+    [set_aside()?, added_extensions(home)?].concat().iter().try_for_each(|it| try_at(Some(it)))
 }
 
-fn at_hand(takedown: &Takedown, whole: &Manifest, home: &ManifestPlace) -> Option<TakenSamples> {
-    if let Some(samples) = takedown.samples_in(whole.digest()) {
-        return Some(TakenSamples { samples: samples.clone(), ..TakenSamples::default() });
+/// Keys that may not list go by the jobs' change files.
+fn added_extensions(home: &ManifestPlace) -> Result<Vec<String>, CorpusError> {
+    if let Some(listed) = home.list(ADDED, Patience::Waits)? {
+        return Ok(listed.into_keys().map(|it| format!("{ADDED}{it}")).collect());
     }
-    let name = name_of(takedown, whole);
-    let note: Note = decode(&home.read_beside(&name, Patience::Reports).ok()??)?;
-    (note.name == name).then_some(note.found)
+    let mut changes = Series::<Entry>::beside(home.into(), Patience::Waits);
+    changes.catch_up()?;
+    let additions =
+        changes.iter().flat_map(ChangeFiles::entries).flat_map(|it| it.1.settings.named_additions());
+    Ok(additions.map(|it| added_extension(it.1.digest)).collect())
+}
+
+/// What is known of each takedown with no search.
+fn at_hand(takedowns: &[&Takedown], whole: &Manifest, home: &ManifestPlace) -> Vec<Option<TakenSamples>> {
+    let others = takedowns.iter().filter(|it| it.made_on() != whole.digest());
+    let mut ahead = home.read_ahead(others.map(|it| name_of(it, whole)).collect(), Patience::Reports);
+    let known = |takedown: &&Takedown| {
+        if let Some(samples) = takedown.samples_in(whole.digest()) {
+            return Some(TakenSamples { samples: samples.clone(), ..TakenSamples::default() });
+        }
+        let name = name_of(takedown, whole);
+        let bytes = ahead.remove(&name).or_else(|| home.read_beside(&name, Patience::Reports).ok()?)?;
+        decode::<Note>(&bytes).filter(|it| it.name == name).map(|it| it.found)
+    };
+    takedowns.iter().map(known).collect()
 }
 
 fn name_of(takedown: &Takedown, whole: &Manifest) -> String {
