@@ -286,6 +286,7 @@ stood when it was written. For how they stand now, read [the architecture](../do
 - [Power cuts with asynchronous and direct I/O](power-cuts-with-asynchronous-io.md)
 - [Expected failures that could not fail](expected-failures-that-could-not-fail.md)
 - [The limits and their proofs](the-limits-and-their-proofs.md)
+- [Bugs that the list lacked](bugs-that-the-list-lacked.md): what became of each, and of every "still open"
 - [Seeds name their situations](seeds-name-their-situations.md)
 - [Tests that changed since 0.4.0](tests-that-changed-since-0-4-0.md)
 - [Tests that changed since 0.5.0](tests-that-changed-since-0-5-0.md)

@@ -1,7 +1,7 @@
 # Open bugs
 
 [The known issues](../README.md#known-issues) say when each strikes. A script in [tests/bugs](../tests/bugs) gives its own cause in its first lines.
-This page leads from the other tests in [the list](../tests/bugs/open.txt) to theirs. Losses and wrong answers are in [the table of limits](the-limits-and-their-proofs.md) too.
+This page leads from the other tests in [the list](../tests/bugs/open.txt) to theirs. Losses and wrong answers are in [the table of limits](the-limits-and-their-proofs.md) too, and [another page](bugs-that-the-list-lacked.md) has those that were listed last.
 
 | test | cause |
 |---|---|

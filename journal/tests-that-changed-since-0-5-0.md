@@ -19,7 +19,7 @@ A developer who had written none of these changes read each one. They are all si
 |---|---|---|
 | The straggler seeds | The twin with no cap gets 60 steps more, and its bytes are compared only in jobs of one pass. | The twin is only a measure, and with several legs it is no fair one. With both undone, 680 seeds passed; the seeds that had failed were not found again. |
 | The same | Slow ports end with the faults, and the deadline runs from their last packet. | The deadline is for a job with no fault. Jobs with no other fault keep their slow ports to the end. With ports that stay slow, 500 seeds passed. |
-| `test_plan_holds_for_a_fractional_repeat_of_many_samples` | It compares a large job's forecast with a small job's. The script that it replaces ran the job. | Other tests hold small jobs' forecasts to real runs. No test runs that large job now. |
+| `test_plan_holds_for_a_fractional_repeat_of_many_samples` | It compares a large job's forecast with a small job's. The script that it replaces ran the job. | Other tests hold small jobs' forecasts to real runs. That large job [runs again](#a-third-reading). |
 | The lives of a manifest | A slice may lack what was taken down where the job's link once led. | By the new rule. The judge allows that and does not demand it; `test_links.py` does. |
 | `test_a_record_that_an_earlier_release_laid_out_is_saved_on_a_full_btrfs` | It is marked `+chance`. | [One pass is unexplained](bugs/tests/tests-that-failed-by-chance.md#not-explained). |
 
@@ -39,6 +39,24 @@ A developer who had written none of these changes read each one. They are all si
 | `test_a_loader_from_before_the_process_group_…` | A state that was loaded before the group must resume exactly, where it had to be refused. | Stricter. Ranks with their own states had come to load them at once, and in mid-epoch do so in turn again. A rank at its epoch's end waits for the others as it loads, so that case cannot. |
 | `test_it_takes_no_lock_and_changes_no_file_of_a_job` | Its set-up looks for the fetched manifest, since downloads have no lock file. | The same: it locks and compares every file. |
 | `test_refill.py`, `test_lying_head.py`, the device with bad sectors, one planted bug | A new parameter, a moved field, a moved line. | The same. |
+
+## A third reading
+
+Another developer, who had written none of them, went through the checks that were left looser, and those that 0.5.0 had left so.
+
+| Check | Outcome |
+|---|---|
+| A large job with a fractional repeat | **Restored,** as the slow `test_a_large_job_with_a_fractional_repeat_sends_what_plan_says`. It runs the script's job, and allows 2% where that allowed 5. |
+| The number of probes in `test_machines_that_did_not_index_a_job_read_nothing_when_it_resumes` | **Restored:** one for each machine, if the launch trains within 5 s. A probe is repeated only after that, and each further second allows three more. |
+| The judge of `breakdowns.rs` | [Restored earlier](bugs/masters/a-minority-left-for-no-gain.md). |
+| No judge timed a takedown | `judge/takedowns.rs` in the simulation does now. |
+| Serials across a launch that went back | [Checked earlier](a-launch-needs-every-ledger.md#the-checks): the judge of ballots catches it. |
+| A `--launch-timeout` of 10 s in `test_a_launch_goes_on_while_an_automatic_sender_refuses_to_start` | As strict. It counts nine restarts, and the eight pauses between them add up to at least 16 s. |
+| The lives of a manifest | Right as it is. The earlier judge demanded samples that the job must now lack. Only confirmed takedowns, at places where the job's link has led, are excused. |
+| The straggler seeds' deadlines | Right as they are. Nothing promises that a job is faster with no cap, or that it keeps a deadline while a port is slow. A twin that stands still fails as before. |
+| The straggler seeds' bytes in jobs with rounds or mixes | **Still looser.** Those jobs get the judges of any job with no fault, and no twin. The twin's bytes depend on the cap there, so the comparison needs another measure. |
+| Three bounds in `test_file_order.py` | **Still looser on a busy machine,** and as strict on a quiet one: they widen only if the kernel says that a node waited 0.25 s for a core. To restore them would fail a right job under load. |
+| `test_read_ahead.py` | **Still narrower.** Hints yield to a late read by design, so what quick reads leave unread depends on timing. |
 
 ## Tests that joined CI
 

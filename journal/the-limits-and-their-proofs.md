@@ -32,6 +32,12 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | An earlier launch is the first to reach an etcd that was wiped | [The only launch, after the same outage](one-claim-in-etcd.md#limits). | `test_an_earlier_launch_stays_paused_though_it_is_the_first_to_reach_an_empty_etcd` | `test_a_machine_that_cannot_reach_etcd_has_its_permit_from_the_leader_even_after_a_wipe` |
 | `run` and its keeper are killed together, and the next launch is elsewhere | [A machine that has lost power](bugs/launches/a-killed-run-left-processes.md). Nothing of ours is left to run there. | `test_what_a_killed_run_and_its_keeper_have_left_does_not_save_after_a_launch_elsewhere` | `test_the_next_launch_kills_what_is_left_after_run_and_its_keeper_were_killed` |
 | With no etcd, an earlier launch goes on beside one on new machines | [The only launch](what-a-launch-cannot-tell.md#an-earlier-launch-on-other-machines-with-no-etcd). The two share no node and no record. | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | `test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor` |
+| New machines find no files beside the manifest | [A manifest with no removals](bugs/changes/removals-that-no-file-shows.md). | `test_new_machines_miss_no_removal_though_the_files_beside_the_manifest_are_gone` | `test_harmed_change_files_are_refused_and_the_advice_works` |
+| Credentials read only the manifest and `made-0` | [Credentials that may not list](a-denial-needs-a-witness.md), beside no change. S3 denies a missing object to those. | `test_credentials_that_read_only_the_manifest_and_its_first_witness_miss_no_drop` | `test_keys_that_may_read_only_the_manifest_miss_no_change` |
+| A cache keeps a 404, heeds nothing and gives no age | [The server itself](bugs/changes/a-cache-with-no-age-hid-a-takedown.md), with no takedown. | `test_a_cache_that_heeds_nothing_and_gives_no_age_hides_no_takedown` | `test_a_cache_hides_no_takedown` |
+| A job of 0.4.0 misses a takedown | [That release's job with none](bugs/changes/removals-that-no-file-shows.md). It asks for no such file, and cannot be changed. | `a_job_of_0_4_0_trains_on_a_takedown` | `test_no_epoch_is_released_past_a_damaged_takedown` |
+| An addition misses what 0.5.0 noted for another order | [Another job's note](bugs/changes/an-addition-rewrote-another-orders-epochs.md). Its name is a hash, and it holds only a number. | `an_addition_misses_the_epochs_that_0_5_0_noted_for_another_order` | `test_an_addition_changes_no_epoch_of_another_order` |
+| A table's log has random names, and may not be listed | [A plain corpus under the same credentials](bugs/corpus/a-table-under-narrow-keys.md). To ask all of those for `--not-a-table` would close it. | `test_a_partition_is_refused_though_its_tables_unlisted_log_has_random_names` | `test_a_partition_is_refused_though_its_tables_log_may_not_be_listed` |
 | Damage leaves a sound record of 0.1.0 | [That record, undamaged](bugs/upgrades/damage-in-a-record-of-0-1-0.md). The format had no checksum. | `test_damage_that_leaves_a_sound_record_of_0_1_0_is_not_believed` | `test_a_flipped_bit_in_a_record_of_0_1_0_changes_no_slice` |
 
 ## The caller's
@@ -42,6 +48,8 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | One side of a forced split serves what the other has dropped | The same. | `the_other_side_of_a_forced_split_hands_over_no_dropped_sample` | `test_removing_a_majority_while_a_standby_is_silent_takes_force` |
 | A program's own packer under Accelerate | [That a step used its whole batch](resumes-that-cannot-be-told-apart.md#a-packer-under-accelerate). | `a_packer_under_accelerate_loses_what_it_holds` | `test_a_programs_own_packer_under_accelerate_loses_only_what_it_holds` |
 | A tar download that stopped between entries | [That the file is the shard](bugs/corpus/faults-that-only-a-neighbour-shows.md). It is a valid tar. | `test_a_download_that_stopped_within_its_last_record_is_refused`, `test_a_download_that_stopped_before_its_last_caption_is_refused` | `test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count` |
+| A tar download that stopped within its last array | [That the file is the shard](bugs/corpus/damaged-shards-lost-samples.md). A whole array may end in zeros. | `test_a_download_that_stopped_within_its_last_array_is_refused` | `test_a_shard_is_held_to_the_checksum_beside_it` |
+| A merge in place, into an object of the program's own class | [That a filter has passed the item](bugs/trainers/keys-missed-merged-samples.md). It is the same object, and its contents are not compared. | `test_a_marks_keys_have_a_sample_that_was_merged_in_place_into_any_object` | `test_a_stage_may_merge_into_its_last_item_in_place` |
 | Wrong bytes under the right headers, while indexing | That those bytes are the corpus. The first reading defines it. | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | `test_a_shard_is_held_to_the_checksum_beside_it` |
 | A fault that no file shows | That these files are the corpus. A right one may have the same. | `test_a_fault_that_no_file_shows_is_refused` | `test_an_index_shows_that_the_last_shard_is_missing` |
 | A commit ahead of a buffer | That those batches have reached the weights. | `test_a_resume_misses_no_sample_that_a_commit_passed_over` | `test_a_loop_that_commits_marks_and_names_no_epoch_is_exact_or_raises` |

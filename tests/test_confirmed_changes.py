@@ -588,8 +588,7 @@ def test_a_master_with_a_mistyped_manifest_exits(tmp_path, pinned, wiped, has_a_
 
 
 def master_flags(nodes):
-    job = ["--job", "ours", "--workers", 1, "--readers", 4, "--transport", "peers"]
-    return ["--dir", "m0", "--listen", nodes.address, *job]
+    return [*nodes.master_flags(1), "--job", "ours", "--readers", 4]
 
 
 @contextmanager

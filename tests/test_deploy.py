@@ -81,15 +81,19 @@ def test_a_unit_that_starts_outlasts_a_stranger_at_its_masters_address(start, un
     assert json.loads(complaints()[0])["level"].lower() == "warn"
 
 
+def write_scripts(folder, scripts):
+    for name, line in scripts.items():
+        (folder / name).write_text(f"#!/bin/sh\n{line}\n")
+        (folder / name).chmod(0o755)
+
+
 def test_a_warning_to_every_process_of_the_batch_scripts_step_ends_none(tmp_path, corpus):
     # For srun, and for a command that has Slurm's warning sent to the task, and then takes its time.
     stand_ins = {
         "srun": 'shift 2; TASK=$$ exec "$@"',
         "train": "kill -USR1 $TASK; kill -USR2 $TASK; sleep 1; touch trained",
     }
-    for name, line in stand_ins.items():
-        (tmp_path / name).write_text(f"#!/bin/sh\n{line}\n")
-        (tmp_path / name).chmod(0o755)
+    write_scripts(tmp_path, stand_ins)
     variables = {
         "PATH": f"{tmp_path}:{os.environ['PATH']}",
         "PYTHON": "train",
@@ -107,9 +111,7 @@ def test_the_batch_script_deletes_what_it_has_staged(tmp_path):
         "srun": 'shift 2; exec "$@"',
         "reshuffle": 'mkdir "${RESHUFFLE_STAGING:?}" && echo $RESHUFFLE_STAGING',
     }
-    for name, script in stand_ins.items():
-        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
-        (tmp_path / name).chmod(0o755)
+    write_scripts(tmp_path, stand_ins)
     variables = {"SLURM_JOB_ID": "7", "LOCAL_DISK": str(tmp_path), "RESHUFFLE_INSECURE": "1"}
     environment = variables | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
     staged = subprocess.check_output(["bash", DEPLOY / "train.sbatch"], env=environment, text=True).strip()
@@ -119,9 +121,7 @@ def test_the_batch_script_deletes_what_it_has_staged(tmp_path):
 @pytest.mark.parametrize(("section", "is_heeded"), [("", True), ("[run]", True), ("[worker]", False)])
 def test_the_batch_script_overrides_no_settings_file(tmp_path, section, is_heeded):
     stand_ins = {"srun": 'shift 2; exec "$@"', "reshuffle": '[ $1 = credentials ] || { echo "$@"; env; }'}
-    for name, script in stand_ins.items():
-        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
-        (tmp_path / name).chmod(0o755)
+    write_scripts(tmp_path, stand_ins)
     flags = ["job", "dir", "credentials", "staging"]
     (tmp_path / "job.toml").write_text("\n".join([section, *(f'{it} = "mine"' for it in flags)]))
     environment = dict.fromkeys(["LOCAL_DISK", "SLURM_SUBMIT_DIR"], str(tmp_path)) | {
@@ -135,9 +135,7 @@ def test_the_batch_script_overrides_no_settings_file(tmp_path, section, is_heede
 
 def test_the_batch_script_takes_another_folder_if_its_name_is_taken(tmp_path):
     stand_ins = {"srun": 'shift 2; exec "$@"', "reshuffle": 'stat -c "%F %a %n" "$RESHUFFLE_DIR"'}
-    for name, script in stand_ins.items():
-        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
-        (tmp_path / name).chmod(0o755)
+    write_scripts(tmp_path, stand_ins)
     variables = {"SLURM_JOB_ID": "7", "LOCAL_DISK": str(tmp_path), "RESHUFFLE_INSECURE": "1"}
     environment = variables | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
 

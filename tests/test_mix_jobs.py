@@ -157,6 +157,16 @@ def test_machines_must_have_the_same_rows_however_they_were_typed(site, line, sa
     finish(machines)
 
 
+def test_a_late_machine_with_other_mixes_is_refused_at_once(site, line, samples):
+    train(site.launch("ab", *line, *FIRST, *THEN, RESHUFFLE_CORPUS=""), 0, samples)
+    late = site.start("c", *line, *FIRST, NODE_RANK=1, NNODES=2, MASTER_ADDR="127.0.0.1", RESHUFFLE_CORPUS="")
+    wait_until(
+        lambda: late.process.poll() or "waiting for a head" in late.log.read_text(), "it ends or waits"
+    )
+    with bug_shows():
+        assert late.process.poll() == 2
+
+
 def test_the_refusal_of_another_first_mix_names_the_jobs_own(site, line, samples):
     machines = site.launch("a", "--job", "j", *line, *FIRST, RESHUFFLE_CORPUS="")
     train(machines, 0, samples)

@@ -435,6 +435,12 @@ def test_plan_holds_for_a_fractional_repeat_of_many_samples():
     assert_costs_alike_for_each_sample(lambda samples: f"{job},samples={samples}", 20_000, 1_000_000)
 
 
+@pytest.mark.slow
+def test_a_large_job_with_a_fractional_repeat_sends_what_plan_says():
+    source = "--repeat a=1.2 --source a=synthetic:samples=104000,size=1000"
+    assert_plan_holds_for(f"--workers 8 --readers 8 --spare 0 --transport relay {source}")
+
+
 def test_plan_holds_under_the_grid_on_small_disks_for_many_workers():
     job = "--workers 200 --readers 200 --sample-size 500"
     assert_costs_alike_for_each_sample(

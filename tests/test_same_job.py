@@ -44,18 +44,7 @@ def test_a_blank_master_takes_no_record_of_other_samples_from_workers(
 ) -> None:
     view, given = make_view("clean", select=some_of(corpus)), ["--corpus", tmp_path / "corpus"]
     with closing(Nodes(tmp_path)) as nodes:
-        master = [
-            "--dir",
-            "m0",
-            "--listen",
-            nodes.address,
-            "--workers",
-            1,
-            "--job",
-            "j",
-            "--transport",
-            "peers",
-        ]
+        master = [*nodes.master_flags(1), "--job", "j"]
         nodes.start("master", "m0", *master, *given, *view[:2])
         nodes.start("sender", "s0", "--master", nodes.address, "--job", "j", *given, *view[:2])
         nodes.start("worker", "w0", "--dir", "w0", "--master", nodes.address)

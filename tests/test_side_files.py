@@ -14,6 +14,7 @@ import pytest
 
 import reshuffle
 from cluster import Nodes, output_of, wait_until, write_corpus
+from open_bugs import bug_shows
 from recipes import command, refusal
 from test_indexing_in_place import Listing, Samples, TakeDown, Up
 from test_takedown import listing, manifest, path, samples, store, take_down, url, visible  # noqa: F401
@@ -138,18 +139,7 @@ def test_a_master_with_no_copy_of_the_manifest_notices_that_its_link_has_moved_o
     output_of("index", tmp_path / "other", "--manifest", tmp_path / "v2/job")
     (link := tmp_path / "latest").symlink_to(path)
     with closing(Nodes(tmp_path)) as nodes:
-        master = [
-            "--job",
-            "ours",
-            "--listen",
-            nodes.address,
-            "--dir",
-            "m0",
-            "--workers",
-            1,
-            "--transport",
-            "peers",
-        ]
+        master = [*nodes.master_flags(1), "--job", "ours"]
         corpus, (gone, *rest) = ["--corpus", folder, "--manifest", link], samples
         nodes.start("master", "m0", *master, *corpus, "--readers", 2)
         nodes.start("sender", "s0", "--master", nodes.address, *corpus)
@@ -256,6 +246,17 @@ def test_a_cache_hides_no_takedown(
         return
     with pytest.raises(reshuffle.Error, match="store's own URL"):
         reshuffle.open(folder, url)
+
+
+def test_a_cache_that_heeds_nothing_and_gives_no_age_hides_no_takedown(
+    folder: Path, samples: Samples, store: Any, url: str, take_down: TakeDown
+) -> None:
+    gone, *rest = samples
+    take_down(url, [gone])
+    store.interfere = lambda request: "take" in request.path and (404, b"")
+    keys = visible(folder, url)
+    with bug_shows():
+        assert keys == set(rest)
 
 
 @pytest.mark.parametrize("status", [400, 405, 501])

@@ -3,6 +3,7 @@
 import gzip
 import io
 import os
+from contextlib import contextmanager
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -70,6 +71,17 @@ def test_an_error_does_not_quote_a_page(monkeypatch, page):
     ],
 )
 def test_a_partition_is_refused_though_its_tables_log_may_not_be_listed(monkeypatch, log):
+    with partition_beside_an_unlisted(monkeypatch, log):
+        assert_refused(["index", "s3://bucket/t/day=1"], "s3://bucket/t/ is", "table")
+
+
+def test_a_partition_is_refused_though_its_tables_unlisted_log_has_random_names(monkeypatch):
+    with partition_beside_an_unlisted(monkeypatch, "metadata/00000-6f1c2b9e.metadata.json"), bug_shows():
+        assert run_reshuffle("index", "s3://bucket/t/day=1").returncode == 2
+
+
+@contextmanager
+def partition_beside_an_unlisted(monkeypatch, log):
     def deny(request):
         return None if request.query.get("prefix", "t/day=1/") == "t/day=1/" else (403, b"", {})
 
@@ -78,7 +90,7 @@ def test_a_partition_is_refused_though_its_tables_log_may_not_be_listed(monkeypa
     with bucket(monkeypatch, objects, interfere=deny):
         assert indexed("s3://bucket/t/day=1")[0] == 1
         objects[f"t/{log}"] = b"{}"
-        assert_refused(["index", "s3://bucket/t/day=1"], "s3://bucket/t/ is", "table")
+        yield
 
 
 @pytest.fixture

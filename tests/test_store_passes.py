@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import shutil
 import signal
@@ -15,6 +16,7 @@ import reshuffle
 from cluster import PATIENCE_S, in_parallel, wait_until
 from counted_bucket import SHARD_OF, TOKENS, counted_bucket, random_rows, tar_of, write_shards
 from launches import finish, train
+from open_bugs import bug_shows
 from test_shares import small_disk  # noqa: F401
 
 HOSTS, ROW_BYTES = "abcd", 64 << 10
@@ -138,8 +140,12 @@ def test_machines_that_did_not_index_a_job_read_nothing_when_it_resumes(job, sen
     job.train(0)
     finish(job.machines)
     job.store.clear()
+    began = time.monotonic()
     job.launch("--job", "j", "--senders", "auto", hosts=hosts)
     job.train(1)
+    # A probe is repeated only once it has had no answer for 5 s: each second, and at the head's word.
+    repeats = 3 * max(0, math.ceil(time.monotonic() - began - 5))
+    assert sum(job.store.probes) <= len(hosts) * (1 + repeats)
     # A replacement takes the vacant share.
     had_senders = f"{HOSTS}x" if senders == "auto" else "a"
     assert ["sender" in it.nodes() for it in job.machines] == [host in had_senders for host in hosts]
@@ -421,3 +427,18 @@ def test_a_relaunch_whose_head_is_new_reads_only_the_lost_share_again(job):
         job.train(epoch)
         finish(job.machines)
     assert job.store.bytes <= (1.05 + 1 / len(HOSTS)) * job.bytes
+
+
+@pytest.mark.slow
+def test_a_share_that_changes_hands_during_indexing_is_read_once(job):
+    def deny_the_third_machine(request):
+        is_for_samples = request.headers.get("Range", "bytes=0-0") != "bytes=0-0"
+        return (403, b"", {}) if is_for_samples and is_from("c", request) else None
+
+    job.use_shards("jsonl", [0.4] * 24)
+    job.store.answer = deny_the_third_machine
+    job.launch("--senders", "auto", slices=20)
+    job.train(0)
+    assert "sender" not in job.machines[2].nodes()
+    with bug_shows():
+        assert job.store.bytes <= 1.05 * job.bytes

@@ -558,16 +558,22 @@ def test_removing_a_majority_while_a_standby_is_silent_takes_force(up, corpus):
     assert_whole(cluster.epoch(1, ["w0"]), corpus)
 
 
-def test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back(up):
-    cluster, rest = up(3, *NAMED), ["w1", "w2"]
+def shrink_to_one_and_change_leaders(cluster):
+    """Returns the address of the second master, which then leads."""
     standby = describe_second_master(cluster)
     cluster.restart("m1")
     list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
     cluster.epoch(0)
-    cluster.command("members", "remove", *rest)
+    cluster.command("members", "remove", "w1", "w2")
     cluster.kill("m0")
     wait_until(lambda: status_of(cluster, "m1").get("leads"), "the standby leads")
     cluster.restart("m0")
+    return standby
+
+
+def test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back(up):
+    cluster, rest = up(3, *NAMED), ["w1", "w2"]
+    standby = shrink_to_one_and_change_leaders(cluster)
     subprocess.run([cluster.program, "members", standby, "add", *rest], check=True, timeout=PATIENCE_S)
     cluster.await_added(*rest)
     cluster.epoch(1)
@@ -583,14 +589,7 @@ def test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back(up
 def test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader(up, tmp_path):
     """The former leader sees just what it would after a power cut, if the job had only shrunk."""
     cluster, rest = up(3, *NAMED), ["w1", "w2"]
-    standby, folder = describe_second_master(cluster), flag(cluster, "w0", "--dir")
-    cluster.restart("m1")
-    list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
-    cluster.epoch(0)
-    cluster.command("members", "remove", *rest)
-    cluster.kill("m0")
-    wait_until(lambda: status_of(cluster, "m1").get("leads"), "the standby leads")
-    cluster.restart("m0")
+    standby, folder = shrink_to_one_and_change_leaders(cluster), flag(cluster, "w0", "--dir")
     with contextlib.suppress(shutil.Error):  # The worker runs, and may rename a file meanwhile.
         shutil.copytree(folder, tmp_path / "old", ignore=shutil.ignore_patterns("*.sock"))
     add = [cluster.program, "members", standby, "add", *rest]
@@ -612,14 +611,7 @@ def test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_
 def test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_wiped(up):
     """The former leader sees a power cut in a job that has only shrunk, which has taken two disks."""
     cluster, grown = up(3, *NAMED), ["w0", "w2"]
-    standby = describe_second_master(cluster)
-    cluster.restart("m1")
-    list_masters(cluster, flag(cluster, "m0", "--listen"), standby)
-    cluster.epoch(0)
-    cluster.command("members", "remove", "w1", "w2")
-    cluster.kill("m0")
-    wait_until(lambda: status_of(cluster, "m1").get("leads"), "the standby leads")
-    cluster.restart("m0")
+    standby = shrink_to_one_and_change_leaders(cluster)
     cluster.kill("w1")
     add = [cluster.program, "members", standby, "add", "w2"]
     wait_until(lambda: subprocess.call(add) == 0, "one is added back")

@@ -324,19 +324,7 @@ def test_nodes_that_are_started_by_hand_need_the_jobs_view(corpus, make_view, tm
     chosen, nodes = some_of(corpus), Nodes(tmp_path)
     view, other = make_view("v", select=chosen), make_view("other", block=chosen)
     master, given = ["--master", nodes.address], ["--corpus", tmp_path / "corpus"]
-    flags = [
-        "--dir",
-        tmp_path / "m0",
-        "--listen",
-        nodes.address,
-        "--workers",
-        2,
-        "--job",
-        "j",
-        "--transport",
-        "peers",
-        *given,
-    ]
+    flags = [*nodes.master_flags(2), "--job", "j", *given]
     try:
         nodes.start("master", "m0", *flags, *view, "--metrics", "127.0.0.1:0")
         for name in "w0", "w1":

@@ -323,6 +323,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A repeated change was refused for an earlier failure](changes/a-repeated-change-was-refused-for-an-earlier-failure.md)
 - [The batch script overrode a settings file](changes/the-batch-script-overrode-a-settings-file.md)
 - [Change files that could not be read counted as none](changes/unread-change-files-counted-as-none.md)
+- [Removals that no file shows](changes/removals-that-no-file-shows.md)
 - [A master vouched for a record that lacked a takedown](changes/a-master-vouched-for-a-record-that-lacked-a-takedown.md)
 - [Epochs were released past a silent store](changes/epochs-were-released-past-a-silent-store.md)
 - [A job moved to another manifest by accident](changes/a-job-moved-to-another-manifest-by-accident.md)

@@ -22,6 +22,11 @@ class Nodes:
         self.processes = Processes(cwd=folder)
         self._job_flags: tuple[object, ...] = ()
 
+    def master_flags(self, workers: int, transport: str = "peers") -> list[object]:
+        """For a master in the folder `m0`."""
+        place = ["--dir", self.folder / "m0", "--listen", self.address]
+        return [*place, "--workers", workers, "--transport", transport]
+
     def start(self, role: str, name: str, *flags: object, **variables: object) -> None:
         """Replaces any node of that name. A new worker's `--job` defaults to the last master's."""
         if role == "master" and "--job" in flags:

@@ -78,17 +78,7 @@ def by_hand(line: Line, random: Random) -> Iterator[Launch]:
         return samples
 
     with closing(Nodes(folder)) as nodes:
-        master = [
-            "--dir",
-            "m0",
-            "--listen",
-            nodes.address,
-            "--workers",
-            2,
-            "--transport",
-            line.transport,
-            *line.job,
-        ]
+        master = [*nodes.master_flags(2, line.transport), *line.job]
         nodes.start("master", "m0", *master, "--corpus", line.corpus, *READERS)
         nodes.start("sender", "s0", "--master", nodes.address, *line.job, "--corpus", line.corpus)
         if line.transport == "relay":

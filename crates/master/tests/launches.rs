@@ -152,6 +152,15 @@ fn a_launch_waits_for_a_silent_standby_and_names_it() {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_launch_begins_though_one_of_its_masters_stays_silent() {
+    let mut job = Job::new(MasterConfig { launch: Some(LaunchId(7)), ..named(2) }, 2);
+    job.stop_master(0);
+    job.route(&[0, 1], Some(1));
+    assert!(job.leads(1), "it waits for {}", job.awaited(1));
+}
+
+#[test]
 fn a_launch_waits_for_a_standby_that_answers_and_saves_no_promise() {
     let mut job = Job::new(MasterConfig { launch: Some(LaunchId(7)), ..named(2) }, 2);
     job.ledgers[1].0.borrow_mut().hangs = true;

@@ -4,22 +4,12 @@ mod common;
 
 use std::time::Duration;
 
-use common::{Job, StoreState, named};
+use common::{Job, StoreState, with_a_manifest};
 use reshuffle_plan::{
-    JobSpec, SampleId, SchemeKind, SizeProfile,
-    grid::{CorpusChange, GridSpec, SampleSet},
+    SampleId,
+    grid::{CorpusChange, SampleSet},
 };
 use reshuffle_wire::{control::ToMaster, record::MeantJob};
-
-fn running() -> Job {
-    let mut config = named(2);
-    config.corpus.pinned = "/manifest".into();
-    let mut job = Job::new(config, 1);
-    job.spec = JobSpec::of_sizes(SchemeKind::Grid, 0.5, SizeProfile::of(40, |_| 1));
-    job.spec.grid = Some(GridSpec::new(4, 0));
-    job.restart_master(0);
-    job.begun()
-}
 
 fn releases_within(job: &mut Job, epoch: u64, seconds: u64) -> bool {
     job.ask_for(epoch);
@@ -28,7 +18,7 @@ fn releases_within(job: &mut Job, epoch: u64, seconds: u64) -> bool {
 
 #[test]
 fn an_epoch_is_noted_before_it_is_released_and_status_names_a_slow_note() {
-    let mut job = running();
+    let mut job = with_a_manifest(2);
     job.store.writes_take = Duration::from_secs(20);
     assert!(!releases_within(&mut job, 5, 10));
     assert!(job.advice(0).contains("the note of its next epoch beside /manifest"), "{}", job.advice(0));
@@ -41,7 +31,7 @@ fn an_epoch_is_noted_before_it_is_released_and_status_names_a_slow_note() {
 #[test]
 fn a_store_that_takes_no_note_holds_up_one_release_and_no_more_until_it_takes_one() {
     for (writes, first_wait) in [(StoreState::Fails, 4), (StoreState::Hangs, 31)] {
-        let mut job = running();
+        let mut job = with_a_manifest(2);
         (job.store.writes, job.store.writes_take) = (writes, Duration::from_secs(3));
         assert!(releases_within(&mut job, 1, first_wait));
         assert!(releases_within(&mut job, 2, 1));
@@ -55,14 +45,14 @@ fn a_store_that_takes_no_note_holds_up_one_release_and_no_more_until_it_takes_on
 
 #[test]
 fn no_release_waits_for_its_note_in_an_outage() {
-    let mut job = running();
+    let mut job = with_a_manifest(2);
     (job.store.state, job.store.writes) = (StoreState::Fails, StoreState::Hangs);
     assert!(releases_within(&mut job, 1, 1));
 }
 
 #[test]
 fn a_repeated_change_is_not_judged_by_a_write_that_failed_before_it() {
-    let mut job = running();
+    let mut job = with_a_manifest(2);
     let meant = MeantJob::new(job.config.job.clone(), &job.spec);
     let change = CorpusChange::Drop(SampleSet::from_iter([SampleId(1)]));
     let drop = || ToMaster::ChangeCorpus((meant.clone(), change.clone()).into());

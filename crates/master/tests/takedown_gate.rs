@@ -4,22 +4,9 @@ mod common;
 
 use std::time::Duration;
 
-use common::{Job, StoreState, change, named};
-use reshuffle_plan::{
-    JobSpec, SampleId, SchemeKind, SizeProfile,
-    grid::{GridSpec, SampleSet},
-};
+use common::{Job, StoreState, change, with_a_manifest};
+use reshuffle_plan::{SampleId, grid::SampleSet};
 use reshuffle_wire::control::ToMaster;
-
-fn running(workers: usize) -> Job {
-    let mut config = named(workers);
-    config.corpus.pinned = "/manifest".into();
-    let mut job = Job::new(config, 1);
-    job.spec = JobSpec::of_sizes(SchemeKind::Grid, 0.5, SizeProfile::of(40, |_| 1));
-    job.spec.grid = Some(GridSpec::new(4, 0));
-    job.restart_master(0);
-    job.begun()
-}
 
 fn take_down(job: &mut Job, sample: u64) {
     job.store.takedowns.push(SampleSet::from_iter([SampleId(sample)]));
@@ -44,7 +31,7 @@ fn dropped_in(job: &mut Job, epoch: u64, seconds: u64) -> Option<u64> {
 
 #[test]
 fn a_release_and_a_new_trainer_have_a_takedown_that_was_written_just_before() {
-    let mut job = running(2);
+    let mut job = with_a_manifest(2);
     take_down(&mut job, 1);
     assert_eq!(dropped_for_a_new_trainer(&mut job, 1), Some(1));
     take_down(&mut job, 2);
@@ -53,7 +40,7 @@ fn a_release_and_a_new_trainer_have_a_takedown_that_was_written_just_before() {
 
 #[test]
 fn a_master_that_takes_over_running_workers_vouches_for_nothing_until_it_has_looked() {
-    let mut job = running(2);
+    let mut job = with_a_manifest(2);
     job.stop_master(0);
     take_down(&mut job, 1);
     job.store.state = StoreState::Fails;
@@ -67,7 +54,7 @@ fn a_master_that_takes_over_running_workers_vouches_for_nothing_until_it_has_loo
 
 #[test]
 fn a_takedown_that_no_quorum_could_commit_comes_before_any_answer() {
-    let mut job = running(2);
+    let mut job = with_a_manifest(2);
     job.route(&[1], None);
     take_down(&mut job, 1);
     job.run_for(15);
@@ -79,7 +66,7 @@ fn a_takedown_that_no_quorum_could_commit_comes_before_any_answer() {
 #[test]
 fn a_job_rides_out_an_outage_for_the_lease_and_then_waits_and_evicts_nobody() {
     for state in [StoreState::Fails, StoreState::Hangs] {
-        let mut job = running(3);
+        let mut job = with_a_manifest(3);
         assert_eq!(dropped_in(&mut job, 1, 1), Some(0));
         job.store.state = state;
         take_down(&mut job, 1);
@@ -100,7 +87,7 @@ fn a_job_rides_out_an_outage_for_the_lease_and_then_waits_and_evicts_nobody() {
 
 #[test]
 fn members_change_while_the_job_waits_for_its_store() {
-    let mut job = running(3);
+    let mut job = with_a_manifest(3);
     job.store.state = StoreState::Fails;
     job.run_for(40);
     assert!(job.confirms(0, change(&[], &["w2"], false)));
@@ -109,7 +96,7 @@ fn members_change_while_the_job_waits_for_its_store() {
 #[test]
 fn a_lease_runs_out_while_the_master_is_paused_or_its_machine_is_suspended() {
     for is_suspended in [false, true] {
-        let mut job = running(2);
+        let mut job = with_a_manifest(2);
         job.store.state = StoreState::Fails;
         take_down(&mut job, 1);
         if is_suspended {
@@ -125,7 +112,7 @@ fn a_lease_runs_out_while_the_master_is_paused_or_its_machine_is_suspended() {
 
 #[test]
 fn a_job_that_is_asked_nothing_looks_every_ten_seconds() {
-    let mut job = running(2);
+    let mut job = with_a_manifest(2);
     let before = job.store.looks;
     job.run_for(100);
     assert_eq!(job.store.looks - before, 10);

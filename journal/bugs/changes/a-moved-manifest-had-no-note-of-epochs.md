@@ -15,7 +15,9 @@ Such a master now also writes `MANIFEST.reached-ID-away` beside its own. An addi
 
 **Reading ahead from a store skipped a sender's objection.** It no longer does. That was only a lead: a blank worker got no epoch without the check either.
 
-## Open
+## What stayed open then
+
+**All three are closed:** [a missing manifest is never a first start](../../a-missing-manifest-is-never-a-first-start.md), and [the job's record has the place](../../the-place-is-in-the-record.md).
 
 **Old disks under a master with no `--manifest`, or a mistyped one,** serve a sample that was dropped on other machines. The master never reads the files at the record's place, and a worker that has its samples needs no sender.
 

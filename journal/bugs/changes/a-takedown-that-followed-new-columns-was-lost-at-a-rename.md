@@ -10,8 +10,8 @@
 
 That left rows whose new bytes are common, files that one `index` sees both renamed and read otherwise, and partitions that are renamed. For those, `index` now [reads the file the former way](../../one-test-for-the-same-sample.md#a-new-name-and-a-new-reading), and compares all of its rows.
 
-**Still open.** A job on the former manifest misses a later takedown in such a file.
+**Closed later.** A job on the former manifest missed a later takedown in such a file, until [every manifest followed a takedown](../../every-manifest-follows-a-takedown.md). It still does if the file was deleted first, which is a known issue.
 
 **Tried, and undone.** 40fccc55a [took files of one size for perhaps renamed, and read them to tell](../../one-test-for-the-same-sample.md#a-new-name-and-a-new-reading). In a partitioned table that [took an innocent row down](index-took-down-a-new-partitions-row.md) and [stopped running jobs](a-new-partitions-takedown-stopped-a-job.md). Both take plain use, and this bug takes an odd sequence.
 
-**Tests.** `test_a_row_stays_down_by_the_bytes_that_other_columns_gave_it` and the five after it in `tests/test_same_sample.py`. The last is expected to fail.
+**Tests.** `test_a_row_stays_down_by_the_bytes_that_other_columns_gave_it` and the five after it in `tests/test_same_sample.py`.

@@ -10,6 +10,6 @@
 
 **Cost.** An addition in a short second job may begin only after its end. The command says so.
 
-**Left.** The notes that 0.5.0 wrote for other orders than the plain one count only for those orders.
+**Left.** The notes that 0.5.0 wrote for other orders than the plain one count only for those orders, since each lies under a hash of its order. `tests/bugs/changes/an_addition_misses_the_epochs_that_0_5_0_noted_for_another_order.py` shows that with the real 0.5.0.
 
 **Tests.** `test_an_addition_changes_no_epoch_of_another_order` in `tests/test_same_job.py`.

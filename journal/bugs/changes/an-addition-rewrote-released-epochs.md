@@ -14,7 +14,7 @@ Machines that never saw the later epochs learn of them from `MANIFEST.reached-ID
 
 A tester of additions found that this holds even with `--new-job`, so that an addition came 20 epochs late. Resetting the number there is no fix. These two launches have the same line, blank disks, the same files beside the manifest, and trainers that ask for epoch 0: a new start, and a requeue that goes back to the job's first checkpoint from a script that always has `--new-job`. docs/run.md promises that the second resumes the job, so its later checkpoints must stay valid. Late samples are the smaller harm, `from_epoch` shows them, and another `--job` avoids them.
 
-A tester of launches made an addition with `--on-disks-only`, went on without those machines, and brought one back. Its addition then changed the epochs that had been released meanwhile. To put it off until after those was built and undone: a second tester showed that it took the addition out of epochs that had been trained, once a stale machine had released one that nobody read. Both launches have released the epoch, and no record says whose checkpoint the trainers hold. `test_an_addition_that_only_a_returning_disk_has_changes_no_released_epoch` is expected to fail.
+A tester of launches made an addition with `--on-disks-only`, went on without those machines, and brought one back. Its addition then changed the epochs that had been released meanwhile. To put it off until after those was built and undone: a second tester showed that it took the addition out of epochs that had been trained, once a stale machine had released one that nobody read. Both launches have released the epoch, and no record says whose checkpoint the trainers hold. `test_an_addition_that_only_a_returning_disk_has_changes_no_released_epoch` showed it. It passes now, since `run` refuses an addition that only disks would keep.
 
 To turn such a machine away was tried too. It stopped that launch, but also one with a spare that had been tried alone for two epochs, which must be able to join. The two have the same records: one with an addition from epoch T, and one without it that has released T. So no rule on records serves both.
 

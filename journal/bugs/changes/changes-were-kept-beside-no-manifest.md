@@ -20,8 +20,10 @@ One that was started by hand now reads the change files, and reads no sample whi
 
 **A mount may show a change late.** NFS remembers that a name was missing. The command lists the folder first, which makes a client with default options check that again, but one with `nocto` need not, nor a mounted bucket. So it looks for 6 s before it exits with 1, and can be repeated. This is from how those work: none was at hand.
 
-**What no node can tell.** If on all-new machines every master and sender lacks the mount, or has the same typo, all see the same bytes as at a first start, where the guide lets them make the manifest. One such sender is enough to serve an epoch. `test_new_machines_that_all_lack_the_manifests_share_miss_no_drop` is expected to fail.
+**What no node can tell.** If on all-new machines every master and sender lacks the mount, or has the same typo, all see the same bytes as at a first start, where the guide lets them make the manifest. One such sender is enough to serve an epoch. `test_new_machines_that_all_lack_the_manifests_share_miss_no_drop` showed it.
 
-**Nor can the first upgraded master of a job of 0.3.0.** The workers' records do not say whether or where the job was pinned. So a blank master with a mistyped place sees what one does whose operator gives the job its first `--manifest`, as the upgrade asks, and that one must confirm changes. `test_a_drop_holds_though_the_first_upgraded_master_has_a_mistyped_manifest` is expected to fail.
+**Nor can the first upgraded master of a job of 0.3.0.** The workers' records do not say whether or where the job was pinned. So a blank master with a mistyped place sees what one does whose operator gives the job its first `--manifest`, as the upgrade asks, and that one must confirm changes. `test_a_drop_holds_though_the_first_upgraded_master_has_a_mistyped_manifest` showed it.
+
+**Both tests pass now,** since [a missing manifest is never a first start](../../a-missing-manifest-is-never-a-first-start.md).
 
 **Tests.** `test_a_drop_is_not_confirmed_if_this_machine_has_the_manifest_without_it` and those after it.

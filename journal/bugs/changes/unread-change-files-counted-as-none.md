@@ -14,4 +14,6 @@
 
 `run` used to wait for a denied change file without end, and held its machines. It now exits after 40 s of denials. A master that is started by hand still waits.
 
-**Still open:** such keys with a manifest that has no mark, since an earlier release, `reshuffle index` or a node by hand wrote it, or it was copied there. No rule can refuse those keys and serve the others while the manifest is the same for both, and a manifest's URL is promised to be written once. `index` and a sender could mark theirs, but do not know whether the job has readers, and one that has none is to write nothing beside its manifest.
+**What stayed open then:** such keys with a manifest that has no mark, since an earlier release, `reshuffle index` or a node by hand wrote it, or it was copied there. No rule can refuse those keys and serve the others while the manifest is the same for both, and a manifest's URL is promised to be written once. `index` and a sender could mark theirs, but do not know whether the job has readers, and one that has none is to write nothing beside its manifest.
+
+**Closed:** [a denial now needs a witness](../../a-denial-needs-a-witness.md), for any manifest, and the mark is gone (`test_keys_that_may_read_only_the_manifest_miss_no_change`). Keys that read that witness and nothing else [still miss changes](removals-that-no-file-shows.md).

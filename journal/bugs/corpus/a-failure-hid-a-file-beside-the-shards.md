@@ -12,7 +12,7 @@
 
 **Cost.** Half as many requests again on servers that fail for any missing path, and 3 s for each look at a file that always fails.
 
-**What is left.** If the made-up name fails as well, every answer is that of a server which lacks the file and says so with a 5xx. Those corpora must work (`test_a_list_above_a_corpus_on_a_web_server_holds_its_shards_out`), so indexing must go on after some number of tries, and a failure may outlast any number. A cache that has only the shards answers so while its origin is down. `test_an_index_is_not_hidden_while_made_up_names_fail_too` shows it.
+**What was left.** If the made-up name fails as well, every answer is that of a server which lacks the file and says so with a 5xx. Those corpora must work (`test_a_list_above_a_corpus_on_a_web_server_holds_its_shards_out`), so indexing must go on after some number of tries, and a failure may outlast any number. A cache that has only the shards answers so while its origin is down. `test_an_index_is_not_hidden_while_made_up_names_fail_too` showed it. It passes now: indexing is refused if the server keeps failing.
 
 **Later.** Such a file became [a refusal that one flag waives](../../doubts-that-one-flag-waives.md), and the made-up name was deleted.
 

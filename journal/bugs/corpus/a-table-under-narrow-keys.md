@@ -8,7 +8,9 @@
 
 **Fix.** The log's usual files are then asked for by name, in a store or on a disk: Delta's version 0 and `_last_checkpoint`, `hoodie.properties`, and Iceberg's `v1.metadata.json`.
 
-**Left.** Keys that may neither list nor read above the corpus get the same denials whether a table is there or not, so a refusal would stop every plain corpus under such keys.
-An Iceberg catalogue gives its files random names, which cannot be asked for.
+**Left at first.** Keys that may neither list nor read above the corpus get the same denials whether a table is there or not, so a refusal would stop every plain corpus under such keys.
+Such keys [now need `--not-a-table`](../../denials-in-checks.md).
+
+**Still open.** An Iceberg catalogue gives its files random names, which cannot be asked for. So keys that may read above the corpus, and not list, find no log. `test_a_partition_is_refused_though_its_tables_unlisted_log_has_random_names` is expected to fail.
 
 **Test.** `test_a_partition_is_refused_though_its_tables_log_may_not_be_listed` in `tests/test_store_answers.py`.

@@ -27,7 +27,7 @@ Two wider rules were built, and withdrawn since they refused sound shards. One t
 The first two rows are what is sound of them: a padded JPEG still has its `FF D9` before the zeros, a binary label's neighbours are no text, and a right sample has no reason to show both oddities at once.
 Our first form of them refused a sound `.tar.gz` of texts with one binary entry last. An entry must now itself begin in such a format, or be text up to its zeros. Compressed shards are not judged, since a cut breaks their stream.
 
-**What is left.** A cut inside a sample's last entry passes if that is a raw array, a sound or a video: a whole one may end in silence. So does a cut between entries. That, in a shard that Python or GNU tar has padded, has the very bytes that `tar --delete` leaves (`test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count`).
+**What is left.** A cut inside a sample's last entry passes if that is a raw array, a sound or a video: a whole one may end in silence (`test_a_download_that_stopped_within_its_last_array_is_refused`, which is expected to fail). So does a cut between entries. That, in a shard that Python or GNU tar has padded, has the very bytes that `tar --delete` leaves (`test_a_download_that_stopped_within_its_last_record_shows_only_by_a_count`).
 We thought of refusing a shard with fewer samples than its neighbours. But each process of a parallel writer ends on a short shard, and img2dataset's all differ, so right corpora would be refused.
 It is refused only if a list beside it counts more samples. Zeros in the middle of an entry cannot be told from data either.
 

@@ -10,7 +10,7 @@ Found by the developer of [the grid's forecast](../../the-grid-planner.md).
 
 **Cost.** At 100,000 samples and 200 workers, a debug build's `plan` took 6.8 s in place of 2.8. A job's warnings take longer too.
 
-**What is left.** Disks are followed only up to 100,000 samples, and with no rounds or `--repeat`. There, what a disk keeps depends on how far its trainers have read, which that model lacks. Such jobs keep the square: 8% high with two rounds at 1.25 slices.
-No other power would do, since the same 2 slices were 15% off in one job and 31% in another. Smaller jobs with rounds or repeats [are followed now](plan-overstated-rounds-and-repeats.md).
+**What was left.** Disks were followed only up to 100,000 samples, and with no rounds or `--repeat`. There, what a disk keeps depends on how far its trainers have read, which that model lacks. Such jobs keep the square: 8% high with two rounds at 1.25 slices.
+No other power would do, since the same 2 slices were 15% off in one job and 31% in another. Smaller jobs with rounds or repeats [are followed now](plan-overstated-rounds-and-repeats.md), and those of many samples by a miniature. That entry has what is left.
 
 **Tests.** `test_plan_holds_under_the_grid_on_small_disks`. The one that ends in `_in_rounds` is expected to fail.

@@ -21,7 +21,7 @@ One that refuses them is given the 7 s that a restart may take. A master that is
 So does one whose earlier master's machine is switched off during the wait, or else it gives up and must be started again, as a tester of `run` found (`switched_off_while_awaited`).
 To go on after 7 s out of reach cured that, but let both launches go on if a cut began just then, so the wait stays.
 
-**Still open.** `test_a_launch_goes_on_once_the_earlier_one_that_it_waits_for_is_switched_off` shows that wait.
+**Closed** by [one rule for the launch before](../../a-launch-has-a-name.md#the-known-issues). `test_a_launch_goes_on_once_the_earlier_one_that_it_waits_for_is_switched_off` showed that wait, and passes.
 
 **Tests.** In tests/test_launch.py: `test_a_minority_of_an_earlier_launch_*`, `test_an_earlier_launch_that_can_take_machines_in_is_waited_for_though_no_master_answers` and `test_*_does_not_pass_for_a_lost_head`.
 

@@ -20,6 +20,6 @@ Names with no gaps would avoid that, but would change the survivors' names at ea
 
 **Tests.** In tests/test_launch.py: `test_a_replacement_takes_a_name_of_those_that_trained_after_an_eviction`, `test_a_launch_that_read_no_epoch_does_not_change_whom_a_replacement_stands_for` and
 `test_with_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk`. In `launch/rendezvous/tests.rs`: `a_newcomer_takes_the_name_of_the_machine_that_was_lost_last`.
-What is left: `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk`.
+What is left: `test_with_no_etcd_new_machines_take_the_names_of_a_job_that_has_shrunk`, which is expected to fail. `--members` is the way on.
 
 **Cases.** `replacement_after_an_eviction`, `all_new_machines_after_a_shrink`.

@@ -6,7 +6,9 @@ Found by a tester of the operator's tools.
 
 **Cause.** Such a launch [is not waited for while it lacks this very machine](an-earlier-launch-went-on.md). But it lacked that only until its head gave the place away.
 
-**Still open.** `test_no_machine_takes_the_place_of_one_that_is_in_a_later_launch` in `tests/test_launch.py` shows it. These were tried, and undone. Testers found what was wrong with each.
+**Closed** by [one rule for the launch before](../../a-launch-has-a-name.md#the-known-issues): the later launch waits while the earlier one's master answers, and a trial has its own `--job`. The test is `test_a_launch_waits_for_an_earlier_one_in_which_another_machine_may_take_its_place`.
+
+Before that, these were tried, and undone. Testers found what was wrong with each.
 
 | attempt | what went wrong |
 |---|---|
@@ -15,7 +17,7 @@ Found by a tester of the operator's tools.
 | A launch of one machine only borrowed the place, and gave way to a replacement. | A trial that was killed, was interrupted as it indexed, or ran with a spare still ended the job. A head that woke ended the survivor. A lost head slowed every later launch. With other credentials both went on. |
 | The word was given only at the start, and repeated. | A trial that was killed or ran with a spare still ended the job. |
 
-A machine that has moved for good and one that is only tried run the same line, and the earlier launch must refuse a replacement for the first and take it for the second.
+A machine that has moved for good and one that is only tried then ran the same line, and the earlier launch must refuse a replacement for the first and take it for the second.
 To end the earlier launch, or have the later one wait, would keep a repaired machine from being tested. A healthy job that ends is worse than two launches that were both started on purpose.
 `test_a_trial_on_a_pulled_machine_does_not_keep_its_replacement_out` and `test_a_trial_that_has_not_begun_does_not_keep_a_replacement_out` hold any further attempt to that.
 

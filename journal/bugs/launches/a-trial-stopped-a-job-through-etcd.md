@@ -25,9 +25,9 @@ and the head's took it to answer for that launch, so nobody waited. A machine no
 **Other credentials.** The same tester gave the later launch new ones. No master answered it, and since both used etcd it went on: it ended the job, or with another `--etcd-job` ran beside it.
 Now etcd counts only under the same name, and a master that turns the credentials down is waited for while its launch leads there (`test_with_etcd_a_launch_waits_for_an_earlier_one_that_has_other_credentials`).
 
-**Still open.** That also waits for a leftover that could never go on, as a tester of `run` found (`leftover_with_old_credentials`).
+**What stayed open then.** That also waited for a leftover that could never go on, as a tester of `run` found (`leftover_with_old_credentials`).
 We tried not to wait for one [whose head has come, with half of its members](a-leftover-held-a-launch-up.md), and undid that, since it ended a healthy job (`kept_job_ended_by_its_lost_head`, `test_a_job_that_was_kept_without_its_head_outlives_a_trial_there_with_other_credentials`).
 A launch of two had lost its head, the operator had removed that worker by force, and the other trained on. The head came back, and was tried alone with new credentials. Its folder knew nothing of the removal,
-and only the master that turns it down could have told it. `test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_is_not_waited_for` is expected to fail.
+and only the master that turns it down could have told it. `test_with_etcd_a_leftover_that_has_lost_its_head_and_has_other_credentials_is_not_waited_for` showed it. It passes now, since [a master with no quorum gives its lease up](../../a-launch-has-a-name.md#the-known-issues).
 
 **Cases.** `trial_stops_the_job_through_etcd`, `trial_slips_into_a_gap`, `other_path_ends_the_job`.

@@ -41,7 +41,7 @@ over half of all, the next needs `--replace`. A launch on under half of the mach
 
 **Tests.** In tests/test_launch.py: `test_an_earlier_launch_*`, `test_no_launch_begins_while_an_earlier_one_may_go_on_behind_a_cut`,
 `test_machines_that_were_evicted_one_by_one_do_not_count_as_half` and `test_a_launch_that_was_replaced_behind_a_cut_ends_once_that_heals`. What is left:
-`test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it`.
+`test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it`, which has become `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines`. These rules have since given way to [one rule for the launch before](../../a-launch-has-a-name.md#the-known-issues), and that limit is a known issue.
 
 **Later.** Sound launches were refused. The survivors of a preemption had heard the only master leave, and noted that nowhere; the head now says before its last
 word whether anybody could go on (`test_a_launch_that_was_seen_to_lose_its_only_master_is_not_waited_for`).

@@ -17,7 +17,9 @@ a comparison off, for the sake of rare launches that are right. Now only those a
 than the step has tasks, and so takes several of Slurm's jobs. Cost: machines with one `--port` must agree on `MASTER_PORT` even if their command ignores it. The tests are `slurms_jobs_differ_unless_a_launch_takes_several` and
 `torchruns_ports_tell_jobs_apart_at_a_port_of_ours_unless_each_machine_has_its_own_torchrun`, in `launch/place/tests.rs`.
 
-**Still open.** A launch typed in two interactive jobs of eight tasks each is refused. Counting the step's nodes let it through, and was undone: a tester of the operator's tools found that two jobs of
-two tasks on one node then mixed. Unset `SLURM_JOB_ID` for such a launch (`test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks` in `tests/test_launch.py`).
+**Closed later.** A launch typed in two interactive jobs of eight tasks each was refused. Counting the step's nodes let it through, and was undone: a tester of the operator's tools found that two jobs of
+two tasks on one node then mixed. It runs since `run` [tells machines from processes](../../machines-and-processes.md) (`test_one_launch_may_be_typed_in_two_of_slurms_jobs_that_have_many_tasks`).
+
+**Still open.** `--port 7402` makes machines meet at 7401, where a job on the default ports serves its metrics. The head exits with 2, and the others wait for `--launch-timeout`. No fix was tried. `test_two_jobs_on_one_head_may_take_the_default_port_and_the_next_free_one` is expected to fail.
 
 **Cases.** `launch/two_ports_one_meeting`, `launch/port_26000`, `jobs_mix`, `slurm_jobs_on_one_node_mix`, `two_slurm_allocations`.

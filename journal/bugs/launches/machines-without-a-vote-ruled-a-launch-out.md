@@ -27,6 +27,6 @@ is lost again before the start, or it had replaced another only seconds before.
 
 **Tests.** In tests/test_launch.py: `test_a_replacement_that_never_had_the_vote_does_not_count_as_half` and `test_of_two_machines_that_had_one_name_the_later_counts_as_half`.
 In `launch/rendezvous/tests.rs`: `a_machine_that_came_and_was_lost_again_may_be_back_in_its_last_launch` and `a_launch_has_not_ended_everywhere_while_a_standby_that_lost_its_place_may_run`.
-What is left is the form "places taken" of `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it`.
+What is left is the form "places taken" of `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_that_cannot_know_of_it`. These rules have since given way to [one rule for the launch before](../../a-launch-has-a-name.md#the-known-issues). With no etcd, two launches that cannot reach each other may still both run: `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` is that known issue.
 
 **Cases.** `replacement_counts_as_voter`, `visitor_counts_as_gone`.

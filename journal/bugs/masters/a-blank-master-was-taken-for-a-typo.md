@@ -27,7 +27,9 @@ Found by the check of promises. Case: `replaced_master_exits_before_its_mount`.
 
 **Tests.** `test_a_blank_master_with_no_manifest_waits_for_a_mount_once_a_worker_has_called` and the one after it.
 
-## Still open
+## With both
 
-Found by the check of promises. A blank master takes a job over beside a changed file, and also with a damaged manifest, but exits with 2 if it has both.
-To name the file, indexing reads the manifest's samples and meets the damage. That error is not among those after which the master goes on.
+Found by the check of promises. A blank master took a job over beside a changed file, and also with a damaged manifest, but exited with 2 if it had both.
+To name the file, indexing read the manifest's samples and met the damage. That error was not among those after which the master goes on.
+
+That is fixed: `test_a_blank_master_with_a_damaged_manifest_takes_over_beside_a_changed_file` passes.

@@ -16,8 +16,8 @@ from a healthy leader for them. They evicted a sound worker, and got five epochs
 | To count only callers that know the last release | So do processes that were replaced within this epoch. |
 | A leader with no workers steps down | Masters would take turns for as long as the workers are stopped, and the standby's turn would serve those same processes. |
 
-**Still open.** A standby hears the same from workers that are cut off from their leader as from processes whose successors are with it. The job waits until the cut heals, or you stop the leader.
-What is left to try is to ask also for the leader's word, in etcd, that it lacks a quorum.
+**What stayed open then.** A standby hears the same from workers that are cut off from their leader as from processes whose successors are with it. The job waits until the cut heals, or you stop the leader.
+What was left to try was to ask also for the leader's word, in etcd, that it lacks a quorum.
 
 **Tests.** In `tests/test_etcd.py`, `test_replaced_workers_that_reach_only_a_standby_do_not_take_the_lead_there` holds the undoing,
-and `test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches` is expected to fail.
+and `test_a_standby_takes_over_from_a_leader_that_reaches_etcd_but_that_no_node_reaches` showed what stayed open. It passes now, since a master with no quorum gives its lease up.

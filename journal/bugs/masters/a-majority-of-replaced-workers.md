@@ -29,7 +29,7 @@ Now a master tells whom it turns away how it stands. A process that hears from a
 
 **What is left.** A standby that has lost its record since, or that `--force` declared stopped for good, and that only old processes reach, none of which has heard from a master that knows.
 It sees just what it would if the first master and `w0` had died, and a standby with no record must take over then. To have the old processes remember the standby's folder would not help: it can be put back too, or not be running yet. That is the case of [everything put back together](../../open-bugs.md), with frozen processes for old disks:
-`a_majority_of_replaced_processes_does_not_elect_a_standby_that_has_lost_its_record` is expected to fail. A copy of a running worker's folder passes for that folder.
+`test_replaced_workers_release_no_epoch_again_with_a_master_that_has_lost_its_record` is expected to fail. A copy of a running worker's folder passes for that folder.
 
 **Cost.** A new term after most workers have restarted, with a round trip and a sync at each master. A job of two waits for an operator if a worker is wiped beside a dead standby.
 

@@ -21,5 +21,5 @@ The test is `test_a_master_waits_though_a_sender_has_made_their_manifest_of_the_
 Nothing removed that note, so `up` on a grown corpus hung again. And a standby that made the manifest left none. Found by a tester of the vote (cases `up_waits_beside_a_senders_manifest`, `a_standby_makes_the_shared_manifest`).
 Now a master leaves it too, and `up` and `index` delete it. The tests are `test_a_manifest_that_a_sender_has_made_is_refused_once_somebody_asks_for_it` and the one after it.
 
-**Still open.** While it waits it answers no roll call, so workers that have all restarted elect no other master, as when it exited
-(`test_a_master_that_waits_for_its_corpus_does_not_hold_up_another_after_a_power_cut`).
+**Closed later.** While it waited it answered no roll call, so workers that had all restarted elected no other master. They do now
+(`test_a_master_whose_corpus_has_changed_does_not_hold_up_another_after_a_power_cut`).

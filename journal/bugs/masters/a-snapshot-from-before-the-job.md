@@ -14,7 +14,7 @@ The standby woke, and put its own record over that run's while its master was do
 To give up once a leader is seen to live beside that record would not do: the new run's master may be down just as the standby wakes.
 The standby then reads what it would after a restore, which is another run's record, at a lower revision, with no leader.
 
-**Still open.** The masters exit with 2. If the settings are the same, they now name the `etcdctl del` for this case.
+**At first** the masters still exited with 2. If the settings were the same, they named the `etcdctl del` for this case.
 
 **Tests.** In `tests/test_etcd.py`, `test_a_standby_of_the_run_before_does_not_overwrite_the_next_in_an_emptied_etcd` holds the undoing,
-and `test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_brings_back` is expected to fail.
+and `test_masters_put_their_record_over_that_of_an_earlier_job_which_a_snapshot_brings_back` showed the rest. It passes now: the masters put their own record back.

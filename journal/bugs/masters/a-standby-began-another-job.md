@@ -15,7 +15,7 @@ If it has a quorum or is listed first, nodes that have no job go to it after 10 
 A second tester found two gaps. A first master that had guessed began its job before the running one's nodes had called, which they do every 10 s (`first_master_begins_another_job_beside_the_running_one`). It now waits for that.
 And a master that was waiting for etcd to elect it did not count as ahead.
 
-**What is left.** If no node has called since the master was replaced, and the others are silent, it is message for message a new job whose other master is not running, which must start.
+**What was left.** If no node has called since the master was replaced, and the others are silent, it is message for message a new job whose other master is not running, which must start.
 That takes the first listed master's folder and every worker's, and is [the same as with a corpus that has not changed](quorums-that-had-forgotten.md).
 
 **Cost.** A new job that lists the address of another that runs begins 13 s later. It waits if that one has no quorum, and for every master if an earlier job's running nodes list one of its own. It goes on once those are stopped and all its own masters answer, or after `keep --force`: the master has saved what it heard.
@@ -42,3 +42,5 @@ It sees nothing if etcd has lost that record, or lets its user read only the job
 **Cost.** Two requests for each job in etcd. The next job on a corpus that has changed needs all its masters, or `keep --force`, while the record of the last is not deleted.
 
 **Test.** `test_with_etcd_a_master_that_has_guessed_at_its_job_does_not_begin_it_while_another_is_silent` in `tests/test_replacements.py`.
+
+**What was left is closed,** and these rules are gone: [a blank node must name its job, and only `init` founds one](../../nodes-that-are-started-by-hand-have-a-name.md).

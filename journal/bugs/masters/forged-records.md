@@ -13,8 +13,9 @@ An unsealed term counts up to 65,536 above the highest known, so no liar can use
 At first a blank master believed an unsealed copy unasked, since disks of 0.1.0 and replaced credentials must resume. A liar could feed one to an idle standby and elect that, which then sealed the lie for every other master.
 Now such a copy is turned away, and the master decides nothing until a sealed one comes, or a launch or `keep --force` says to take it.
 
-**What is left.** With a true copy and the names of absent workers, a liar can still elect a standby, and have it evict the rest. [That takes a certificate for each name](../security/stolen-name.md).
+**What was left.** With a true copy and the names of absent workers, a liar can still elect a standby, and have it evict the rest. [That takes a certificate for each name](../security/stolen-name.md).
 Any worker can cause an election, or make a master wait that has yet to lead.
+Since [one kind of ballot](../../one-kind-of-ballot.md), it elects no standby in the name of a worker that is elsewhere. [What a holder of the key can still do](../../what-the-guards-leave-open.md) is among the known issues.
 
 **Cost.** About 70 bytes for each worker and release, with credentials only. A command, if the record is lost just as the version or the credentials change.
 
@@ -40,7 +41,7 @@ A leader took any bare term that far ahead for a lie, and so never reached it.
 
 ## The judge believed a forgery
 
-Found by a sweep of the simulation (seed 7095002272). It is still open.
+Found by a sweep of the simulation (seed 7095002272). The judge was at fault. That seed passes now, and `crates/sim/tests/seeds.rs` runs it.
 
 **How it showed.** The judge said that a caller was "told of no release, but knows of" epoch 999. That caller was the liar, and had made the release up.
 

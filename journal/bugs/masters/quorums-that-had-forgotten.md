@@ -20,9 +20,10 @@ Two rules then kept a new job from starting with two of three masters. Its worke
 Now the first one's answer will do, unless it has heard of another's job. And a blank standby that had restarted answered with term 1, which passed for a sign that the job had begun. That also let a master begin a job on
 a corpus that had changed. A master now has no term until it claims one.
 
-**What is left.** A wiped first master and wiped first members that hear from no other master, and from no node that has had one, are a new job whose standby is not running. That one must start, with no flag to say that it is new.
+**What was left.** A wiped first master and wiped first members that hear from no other master, and from no node that has had one, are a new job whose standby is not running. That one must start, with no flag to say that it is new.
 `a_new_job_begins_while_its_standby_is_not_running` and `a_wiped_first_master_and_first_members_do_not_begin_the_job_again` run the same messages, and demand opposite outcomes.
 A mark outside the master's folder would be lost with its machine, and would refuse a new job in emptied folders. To hold the other side back does not help, as it has released epochs already.
+That is closed, and the second test passes: [a blank node must name its job, and only `init` founds one](../../nodes-that-are-started-by-hand-have-a-name.md).
 
 **Cost.** A command after a power cut that a listed master does not survive, or if a listed standby is not started. A new job waits 2.5 s for a standby whose machine does not answer.
 

@@ -17,7 +17,7 @@ half of the voters bring that run, one has run throughout, or the operator gives
 We first tried to turn that worker away too. But then an ordinary restart that meets a blank standby first was told to empty its folder, and the standby learnt nothing.
 With etcd the copy is saved there too, so to empty the folders was not enough (`leftover_stays_in_etcd`, found by a tester of the vote). `status` now says so: `the_advice_on_a_leftover_says_that_etcd_has_a_copy_of_it_too`.
 
-**What is left.** A worker of the earlier job that was left running. A job that has shrunk to one worker shows a blank standby just that, and the standby must take over by itself.
+**What was left.** A worker of the earlier job that was left running. A job that has shrunk to one worker shows a blank standby just that, and the standby must take over by itself.
 `a_replacement_takes_over_a_job_that_has_shrunk_to_one_worker` and `a_new_job_does_not_resume_one_whose_worker_was_left_running` run the same messages, and demand opposite outcomes.
 Where that worker is one of several, the twin is a job whose master and other workers have been replaced while its trainers read on. That may cost them only time.
 We tried two rules for that minority. To count only the folders stops a takeover by a running majority (`a_worker_that_caught_up_in_another_run_must_do_so_again`).
@@ -27,7 +27,9 @@ Trainers that restart from an early checkpoint, or wait for `Job.epoch`, say jus
 That recovery is promised, and commoner than a forgotten worker beside a job with the same corpus and settings. `one_worker_that_has_run_throughout_restores_a_job_that_has_lost_its_other_disks` holds it.
 
 Half of the folders or more. They are all that a job has left after a power cut that takes the master's record, and a new master must rebuild it from them.
-`a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` is expected to fail.
+`a_new_job_does_not_resume_one_that_has_left_half_of_its_folders` showed it.
+
+**Both are closed,** and both tests pass: [a blank node must name its job, and only `init` founds one](../../nodes-that-are-started-by-hand-have-a-name.md).
 
 **Cost.** A replacement that is given unrelated `--workers` waits, and the workers' logs say why. A job that has shrunk to half or less takes a command if its record is lost and all its workers restart.
 So does any job that loses its record and most of its disks while the other workers restart. A master with no record serves no restarted worker until half of them have come.

@@ -118,7 +118,7 @@ Found by a tester of the core.
 
 ## The leader lost its record
 
-Found by a tester of the vote, and still open. Case: `shrunk_job_hangs_after_its_master_is_replaced`.
+Found by a tester of the vote, and closed later by [one kind of ballot](../../one-kind-of-ballot.md). Case: `shrunk_job_hangs_after_its_master_is_replaced`.
 
 **How it shows.** As above, but the leader is replaced by one with an empty folder. Both masters answer, the few have run throughout, and the job waits for `keep --force`.
 
@@ -135,7 +135,7 @@ The argument was that any later quorum had one of those workers in it. That is f
 In the first, the blank master, the standby and the few hold just what they do when the job has only shrunk. So a mark in the roster, which workers save, would do no better.
 A wait that names its command is the lesser harm.
 
-**Test.** `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record` in `quorums.rs` is expected to fail.
+**Test.** `the_few_that_a_confirmed_removal_has_left_go_on_under_a_master_that_has_lost_its_record`, now in `crates/master/tests/removing_a_majority.rs`, passes.
 
 ## The few forgot that the rest were added back
 
@@ -157,10 +157,10 @@ Now, wherever under half are kept, only workers that remember count, towards eit
 machine that has restarted: nobody had to tell it of later changes. Until the removal is confirmed, any copy with the last release does, so a power cut in the middle of one takes no flag. And all voters together go on whatever they have lost, as they did before the removal: without that, seeds 412, 8093000202, 8093000332 and 8093000488 were stuck.
 While a voter is away, the wait for `keep --force` now also comes if the only ones of the few to keep their disks had missed the removal, or if the few are wiped and the removed have restarted.
 A tester found one more such wait: a removed worker is wiped along with the leader, before a standby has seen the removal confirmed, while the other is off (`a_replaced_leaders_machine_stops_the_few`).
-That is still open, and `an_empty_disk_counts_beside_one_of_the_few_that_has_the_removal` in `quorums.rs` is expected to fail.
+That stayed open until ballots replaced these rules. `an_empty_disk_counts_beside_one_of_the_few_that_has_the_removal` passes now.
 A mend is one more condition in `majority_may_be_elsewhere`: every voter that is heard counts, as before, if one of the few is heard that has the removal, since it would show what came after it. With that the test, the case and 4,500 seeds of the simulation passed. But no tester has tried it, and a mistake there releases an epoch twice, so it was left out.
 
-**Still open.** In five cases every master and every worker in reach holds just what it would in an ordinary recovery, so no rule can refuse the one and allow the other.
+**What stayed open then.** In five cases every master and every worker in reach holds just what it would in an ordinary recovery, so no rule can refuse the one and allow the other.
 
 | the wrong history | looks like |
 |---|---|
@@ -175,4 +175,4 @@ Each also takes the loss of the new leader's record, with all those added back d
 **Tests.** `test_a_wiped_worker_elects_no_former_leader_once_the_rest_were_added_back` in `tests/test_two_masters.py`; `the_few_go_on_only_by_force_if_all_of_them_have_lost_the_last_release` and the one after it in `quorums.rs`.
 `no_empty_disk_removed_machine_or_disk_from_before_the_removal_vouches_for_the_few` has the later three, and the three after it the recoveries that must take no flag.
 `the_few_that_a_confirmed_removal_has_left_go_on_once_the_other_masters_have_answered` had restarted its one worker with no copy, which is this bug; it now brings what it saved.
-`test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader` and `test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_wiped` are expected to fail.
+`test_a_worker_on_a_disk_from_just_before_the_rest_were_added_back_elects_no_former_leader` is still expected to fail: a lost record beside a restored disk is a known issue. `test_all_voters_elect_no_former_leader_if_those_that_saw_one_added_back_are_wiped` passes since ballots replaced these rules.

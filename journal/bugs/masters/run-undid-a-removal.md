@@ -23,7 +23,7 @@ The tests are `test_*_a_newcomer_that_was_removed_*` and `test_a_newcomer_that_w
 But a master's machine sees the joining while the name is a member's or an evicted one's, and only an operator takes it off both lists. It now takes that as the end of the joining
 (`test_a_machine_that_was_removed_while_it_hung_before_its_worker_had_called_stays_out`). The cost: a removal that was meant for a dead machine also keeps out a successor that has been given its name already. That one's `run` ends after `--launch-timeout`, and can be started again.
 
-**Still open.** A master's `run` that has not looked between the joining and the removal, as it does every second, has only the master's memory to go by. That lasts as long as both processes, and lacks a worker that has yet to call. If the master or the newcomer's worker restarts before the newcomer's `run` has left, a machine that missed the joining may still repeat it
-(`test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted`). A fix needs the roster to list the joinings that it has taken, which changes every worker's record. That has not been tried.
+**What stayed open then.** A master's `run` that has not looked between the joining and the removal, as it does every second, has only the master's memory to go by. That lasts as long as both processes, and lacks a worker that has yet to call. If the master or the newcomer's worker restarts before the newcomer's `run` has left, a machine that missed the joining may still repeat it
+(`test_a_newcomer_that_was_removed_stays_out_though_the_master_has_restarted`). A fix needs the roster to list the joinings that it has taken, which changes every worker's record. That [was done later](../../a-launch-has-a-name.md#the-earlier-launch), and the test passes.
 
 **Cases.** `run_undoes_a_removal`, `run_undoes_the_removal_of_a_newcomer`, `standby_adds_a_removed_newcomer`.

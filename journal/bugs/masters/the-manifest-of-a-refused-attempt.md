@@ -55,5 +55,5 @@ With the job's path and selection, it waits. If it is killed in the moment betwe
 
 **Test.** `test_a_sender_that_waits_for_the_corpus_waits_again_after_a_restart` in `tests/test_replacements.py`. The case is `waiting_sender_exits_when_restarted`.
 
-**Still open.** A sender that reads its own copy, at another path than the master's, exits if that copy has changed (`test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back`).
-It has only a path that is not the job's and a digest that is not the job's. So has one that was given another corpus, and that must exit (`test_a_sender_with_no_manifest_refuses_another_corpus_in_mid_job`).
+**Closed later.** A sender that read its own copy, at another path than the master's, exited if that copy had changed (`test_a_sender_with_no_manifest_waits_until_its_own_copy_is_put_back`).
+It has only a path that is not the job's and a digest that is not the job's. So has one that was given another corpus, which had to exit then. Now both wait, and `status` says why.

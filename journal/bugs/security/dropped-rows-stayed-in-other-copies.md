@@ -18,7 +18,7 @@ Now any machine of a launch that has staged anything erases, and looks for the m
 
 **A failed sync** left the zeros in the page cache, where the next try found them and wrote nothing. A tester of the record found that. The copy's pages are now dropped after such a failure.
 
-**Still open, for copies that earlier releases made.** Those are bare samples end to end, named by a hash. With no manifest nothing says which file they are of, or where a row begins.
+**Open until 0.6.0, for copies that earlier releases made.** Those are bare samples end to end, named by a hash. With no manifest nothing says which file they are of, or where a row begins.
 Nor can the dropped bytes be searched for, since the copy may hold only columns that the job has never read. To delete every such copy would take those of all other jobs, running ones too.
 
 **Tests.** In `tests/test_erasure.py`, from `test_an_unfinished_copy_goes_once_nobody_writes_it` on.

@@ -16,7 +16,7 @@ votes for a release. It only stands in, and gives way at once to one whose folde
 
 **Still open.** A replacement with a new disk must get a name by itself, and all workers share one certificate. So an impostor gets the name of a worker that stays down, or at a master that has not met the real one,
 a standby included. It is a replacement, message for message. It takes a certificate for each name, or an operator for each wipe. To hold releases during a clash would let a replaced machine that wakes up stop the job, and would
-not hinder an impostor while the real worker is down. `no_holder_of_the_key_takes_the_name_of_a_worker_that_stays_down` and `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` are expected to fail.
+not hinder an impostor while the real worker is down. `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` is expected to fail. `no_holder_of_the_key_elects_a_standby_in_the_name_of_a_worker_that_is_elsewhere` passes now.
 
 **Cost.** With credentials, nothing is released for up to 10 s after a worker is wiped or replaced. A worker that was replaced and still runs no longer exits by itself.
 

@@ -15,7 +15,9 @@ That holds only for a wrapper that is one ahead and fetches singly, on the loop'
 
 **Cases.** `skip_behind_a_prefetcher end`. Its forms `repeat` and `miss` are the first two rows below.
 
-## Still open
+## What stayed open then
+
+**None of this is open now.** [The program now commits its position](../../the-position-is-committed.md), and the loader guesses nothing.
 
 Each pair makes the same calls, and needs opposite answers. The loader gives the right-hand one. F is a fetch, E the one that finds the end, and B a backward pass.
 

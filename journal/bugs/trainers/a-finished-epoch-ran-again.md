@@ -25,6 +25,8 @@ A tester of the fix found two more. `zero_with_two_groups_misses_waiting_batches
 
 ## Still open
 
+**None of this is open now.** [The program now commits its position](../../the-position-is-committed.md), and the loader guesses nothing.
+
 A loop that drops its last gradients only as the next epoch begins. At its first checkpoint it has made the calls of one that carries them on, whose batches would be missed.
 To learn the habit from earlier epochs was tried, and undone. A loop that drops them only now and then had shown the same, and missed batches (`one_drop_becomes_a_habit`).
 And under FSDP a shard of zeros passed for dropped gradients, so the ranks' states differed (`fsdp_ranks_get_different_states`).

@@ -7,9 +7,11 @@ And a loop over `range(len(loader))` that carried gradients into the next epoch 
 
 **Cause.** `len(loader)` is a whole epoch's, as a schedule needs, and as a loop needs that counts on from where it resumed. These loops meant the length of their pass.
 
-## Still open
+## What stayed open then
 
-`test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length` and `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` show it.
+**Such a loop [now raises](../../the-position-is-committed.md#i--1--lenloader-after-a-resume),** and the tests below went with the guesses. One that takes the length from a progress bar fails only at its exit, which is a known issue.
+
+`test_a_resumed_loop_may_find_its_last_batch_by_the_loaders_length` and `test_a_loop_of_a_fixed_count_gets_the_batches_that_waited_for_a_step` showed it.
 
 The calls are the same, so it was tried to let the source decide, [as for `next_epoch`](a-resume-cost-an-epoch.md). `len` gave the pass's length where it was compared with `enumerate`'s index, or bounded a `range` that called `next`.
 That was undone, since testers made DDP's replicas part with it in three ways, which is worse than to miss a step:
@@ -19,7 +21,7 @@ That was undone, since testers made DDP's replicas part with it in three ways, w
 - `two_lengths_in_one_loop`: a function chose `no_sync` by the whole length, so the last step had no all-reduce.
 
 It also marked an epoch's end a second time (`last_batch_action_runs_twice`), and did nothing where no rank had the source (`step_at_len_with_no_source`).
-`test_a_resumed_length_brings_no_step_on_gradients_that_are_not_synchronized` and `test_an_epochs_last_batch_is_not_marked_again_when_it_had_waited_for_a_step` guard against another such attempt.
+`test_a_resumed_length_brings_no_step_on_gradients_that_are_not_synchronized` and `test_an_epochs_last_batch_is_not_marked_again_when_it_had_waited_for_a_step` guarded against another such attempt.
 
 ### No plain rule serves both
 

@@ -20,7 +20,7 @@ Any other epoch gets the job's members unasked, and a request with names would w
 ## What the fix broke
 
 Found by a tester of the fix. A removed worker may read on until the others move on, and so may the last member's own trainers. Each case has two machines and no process group,
-and removes one in mid-epoch. All were right before the fix, and are open. None misses a sample.
+and removes one in mid-epoch. All were right before the fix, and stayed open for a while. None missed a sample.
 
 | case | what happens |
 |---|---|
@@ -33,7 +33,9 @@ The dataset sees the same job and makes the same request as a survivor's, which 
 mend the last three as they stand, but a survivor with no checkpoint would again miss half of its epoch in silence. That was not tried, nor was asking the workers who still reads.
 We keep the fix, since the old bug missed samples after an ordinary loss of a machine, and these need a removal beside running trainers.
 
-## Still open
+## What stayed open then
+
+**Both this and the four regressions are closed:** a trainer that could mean either [now raises, and is told to name its members](../../the-position-is-committed.md#a-lone-survivor). See `test_a_survivor_with_no_process_group_raises_until_the_membership_changes` and the tests after it in `test_elastic.py`.
 
 The survivor may resume before the lost machine is removed. It then looks like one of several trainers that have no process group, which has restarted while the others read on:
 the job, the request and a loader's state from an epoch's end are the same. That one needs its old slice. So does a dataset that is not elastic, which has not asked for any other.

@@ -24,9 +24,11 @@ A loop has not left its epoch while a wrapper holds batches of it, or if an exce
 
 **Cost.** That one pass is longer than `len(loader)`, so its steps fall on other batches. A loop that gives them their own pass does its work for the end of that epoch twice.
 
-**Still open.** If the number reaches the loop in another way, or there is no source, a step after the last epoch still misses them. To take every read for a loop's start was tried, as above.
+**What stayed open then.** If the number reaches the loop in another way, or there is no source, a step after the last epoch still misses them. To take every read for a loop's start was tried, as above.
 It cost an epoch, where this costs less than one step.
 
 **Tests.** `test_a_loop_that_counts_epochs_itself_resumes_after_batches_that_took_no_step`, `test_a_loop_that_counts_epochs_itself_may_log_the_next_epoch_on_all_ranks`,
 `test_ranks_get_equal_passes_whichever_of_them_read_the_next_epoch`, `test_batches_that_took_no_step_lead_the_next_epoch_in_any_loop`, `test_a_step_after_the_last_epoch_gets_the_batches_that_waited_for_it`,
 `test_a_loop_may_be_handed_the_next_epoch_as_an_argument`, `test_a_loop_from_the_next_epoch_has_a_pass_for_batches_that_took_no_step`, `test_a_rank_that_reads_the_next_epoch_for_all_gets_the_same_passes_as_they`.
+
+**None of this is open now.** [The program now commits its position](../../the-position-is-committed.md), and the loader guesses nothing.

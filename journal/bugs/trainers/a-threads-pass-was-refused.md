@@ -15,7 +15,9 @@ Found by a tester of the clients. Case: `thread_prefetcher_refused_at_an_epochs_
 
 **Tests.** `test_a_state_is_given_after_a_threads_pass_of_which_a_batch_was_passed_over` and `test_a_state_is_given_once_a_threads_queue_has_run_dry`, and for ranks `test_ranks_answer_alike_at_an_epochs_end_though_ones_thread_is_late`, in `test_epoch_loader.py`.
 
-## Still open
+## What stayed open then
+
+**None of this is open now.** [The program now commits its position](../../the-position-is-committed.md), and the loader guesses nothing.
 
 Among several ranks the fix was undone. Both signs depend on a thread's timing, so one rank ended the epoch while another did not.
 

@@ -16,7 +16,7 @@ It cannot be exact, since the epoch has been divided by then, and the wrapper ma
 
 **Cost.** It also refuses a drop that lay wholly ahead of the count, and a sampler that draws with replacement. `check_reads=False` lets those go on.
 
-**Left.** A state of 0.3.0 has no note. Two ranks and three save the same counts after five batches, so no fix is possible.
+**Left at first.** A state of 0.3.0 has no note. Two ranks and three save the same counts after five batches, so no fix is possible.
 
 And a count that leaves other ranks none of the dataset passes: 80 of 240 samples were lost. With no loader processes and a wrapper of fixed length, nothing calls the dataset.
 We tried a patch of `__next__` in torchdata's class, of 17 lines, that checks the note before an iterator's first batch. One rank saved, in an epoch of 30 batches, and two resumed, with and without loader processes.
@@ -31,5 +31,7 @@ And by our reasoning, not by a run, it refuses a right loop that saves after its
 
 **Later.** A tester of this fix found that, and three faults that are mended. `check_reads=False` did not lift the refusal. The check waited for the loader's first process, which may have no batch left.
 And with readers the note had only the total of ranks, though a count from within a step holds only for the same number on each machine.
+
+**Both of those that were left now raise** (`test_a_wrappers_count_of_0_3_0_skips_no_wrong_sample_on_other_ranks`, `test_a_wrappers_count_that_leaves_other_ranks_nothing_skips_no_wrong_sample`).
 
 **Tests.** `test_hidden_datasets.py`.

@@ -16,6 +16,8 @@ repeated 240 samples in silence (`two_live_loaders`). Each loader also kept Acce
 
 **Tests.** `test_accelerate_saves_one_position_after_a_retry_with_another_loader` and the next five in `test_epoch_loader.py`.
 
-## Still open
+## What stayed open then
+
+**Closed:** a job now has one position in a checkpoint, unless its loaders are given names. See `test_accelerate_saves_one_position_after_a_retry_by_hand` and the two after it in `test_accelerate.py`.
 
 A retry that is written by hand prepares a loader, calls `free_memory`, and prepares another. So does a program that goes on with both, and needs both positions: `test_accelerate_keeps_the_position_of_a_loader_from_before_free_memory`.

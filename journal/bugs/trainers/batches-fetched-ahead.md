@@ -34,6 +34,8 @@ Under a thread, an epoch's end [may raise too](a-threads-pass-was-refused.md) if
 
 ## Still open
 
+**None of this is open now.** [The program now commits its position](../../the-position-is-committed.md), and the loader guesses nothing.
+
 Each pair makes the same calls, and needs opposite answers. The loader gives the right-hand one.
 
 | this | looks like |
@@ -66,4 +68,4 @@ and `torch.compile` crashed on it.
 
 A peek needs its epoch, and an epoch is released only once every rank has asked. It makes the same call as the first batch of training, which must wait.
 The other ranks could ask from a thread, but that would take their present slice from them whenever one rank is merely early. Asking when the loader is made would fetch epoch 0 before each resume.
-So it stays open. `next_pass_length()` on all ranks asks for the epoch, as our modules for Lightning and the Trainer do.
+So it stayed open, until [the other ranks learnt to ask for a peek](../../a-peek-on-one-rank.md). `next_pass_length()` on all ranks asks for the epoch, as our modules for Lightning and the Trainer do.

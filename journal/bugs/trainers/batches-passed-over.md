@@ -24,7 +24,7 @@ A checksum of each shows that. A sample of 16 values missed updates to a few row
 
 Short passes with no backward pass raise at the third only if all come from the same line by the same calls, with gradients on, as the epochs of a loop do.
 
-All of the 480 loops are now right. What is still open is [listed there](batches-fetched-ahead.md#still-open).
+All of the 480 loops are now right. [What stayed open](batches-fetched-ahead.md#still-open) ended once programs committed their position.
 
 **Cost.** A look through the callers' variables at the first batches of each pass, and one walk of the first backward pass's graph. Until the first step, each pass and each state reads the weights.
 

@@ -16,8 +16,8 @@ At first any iterator's last batch counted, also that of a peek with a larger ba
 
 **Test.** `test_an_epoch_is_over_after_its_last_full_batch_under_drop_last` and the next in `test_dataset.py`.
 
-## Still open
+## What stayed open then
 
-Both costs above are known issues. Up to its checkpoint, a loop that goes on to read the dropped samples makes the same calls as one that does not, and needs the other `resume_at`. For the loader that shuffles no fix has been tried.
+Both costs above were known issues. Up to its checkpoint, a loop that goes on to read the dropped samples makes the same calls as one that does not, and needs the other `resume_at`. For the loader that shuffles no fix had been tried.
 
-**Tests.** `test_a_loop_may_read_by_hand_what_drop_last_has_left_after_a_resume` and the next in `test_dataset.py` are expected to fail.
+**Both are closed.** Such a read now raises once a state has ended the epoch, and the loader that shuffles can be made. See `test_a_loop_may_read_by_hand_what_drop_last_has_left_unless_a_state_has_given_that_up` and the next in `test_dataset.py`.

@@ -12,7 +12,9 @@ Found by a tester of the clients. Case: `loader_made_anew_with_its_dataset`.
 
 **Test.** `test_nor_may_a_loader_of_a_new_dataset_but_after_a_trial` in `test_epoch_loader.py`.
 
-## Still open
+## What stayed open then
+
+**A new loader now begins at epoch 0 again only after `set_epoch(0)`,** and raises otherwise (`test_a_new_loader_begins_at_epoch_0_again_only_if_it_is_told_to`).
 
 A program that makes a loader for each stage of several epochs still gets the shuffles from 0 on in each. That is not refused: each of its epochs has every sample once, in another order than the one before.
 We tried two fixes. Each passed the bug's test, and broke a program that is right today:

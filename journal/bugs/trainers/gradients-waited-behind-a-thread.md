@@ -13,7 +13,9 @@ That is why a state in mid-pass raises. But [one from after the pass is given](a
 
 **Tests.** `test_a_state_leaves_out_the_batches_whose_gradients_wait_after_a_threads_pass` in `test_epoch_loader.py`.
 
-## Still open
+## What stayed open then
+
+**None of this is open now.** [The program now commits its position](../../the-position-is-committed.md), and the loader guesses nothing.
 
 If the thread is less far ahead than its first bursts showed, the guess is too low, and a resume trains on some batches again. For the same reason, last gradients that were dropped may not end the epoch.
 The counts may only lower the guess. Two backward passes for each batch, with half of a short pass still in the queue, give the same counts as a whole pass with one for each. To go by them alone would miss that half.

@@ -9,4 +9,6 @@
 **Fix.** An item that follows an unanswered one is also compared by its contents: a tensor's count of changes, or a checksum. A `pack` or `bucket` asks the check around it whenever draws are missing. To raise there was simpler, but would refuse a filter that is exact today.
 That costs two checksums for each item after one that a filter has dropped, and one for each behind a prefetcher that is no `one_for_one`.
 
+**Still open** for objects of other classes, whose contents are not compared. One that was changed in place looks like one that a filter has passed. `test_a_marks_keys_have_a_sample_that_was_merged_in_place_into_any_object` is expected to fail.
+
 **Tests.** `test_a_stage_may_merge_into_its_last_item_in_place`, `test_a_streams_marks`.

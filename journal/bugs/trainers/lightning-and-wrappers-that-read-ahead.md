@@ -58,17 +58,19 @@ The repeat remains at a pass's first batch, where a prefetcher has made the same
 
 **A wrapper that ends each epoch early,** under a module that steps by hand and leaves gradients at an epoch's end, resumed with the whole rest of that epoch in place of most of the next. Case: `cut_wrapper_by_hand`. Now the batches that lead a pass end at the wrapper's length, if they begin within it. Behind one that merges, a step in the epoch's second half lies beyond. Test: `test_lightning_keeps_waiting_gradients_batches_behind_a_wrapper_that_ends_early`.
 A checkpoint does not say which kind of wrapper it had. So a resume with another batch size may read on past the early end, with no sample repeated or missed.
-It also reads past the end if such a wrapper fetches ahead as well, under a module that steps by hand, and then samples are missed too, as some were before these fixes. No fix has been tried for either. `test_under_lightning_a_wrapper_that_ends_early_may_fetch_ahead_of_waiting_gradients` and the next are expected to fail.
+It also reads past the end if such a wrapper fetches ahead as well, under a module that steps by hand, and then samples are missed too, as some were before these fixes. No fix was tried for either. `test_under_lightning_a_wrapper_that_ends_early_may_fetch_ahead_of_waiting_gradients` and the next showed them, until commits replaced the guesses.
 
 ## The Hugging Face Trainer
 
-Behind a wrapper the loader follows the steps itself, as in any loop, and was right. But a subclass of `EpochLoader` whose `__iter__` fetched ahead has the second bug, which is still open. Test: `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead`.
+Behind a wrapper the loader follows the steps itself, as in any loop, and was right. But a subclass of `EpochLoader` whose `__iter__` fetched ahead has the second bug, which stayed open until then too. Its test was `test_a_trainers_checkpoint_leaves_out_what_a_subclass_has_fetched_ahead`.
 
 We had `get_batch_samples` tell a `Lead` of such a loader's batches, which passed that test. A tester of the trainers' fixes then found two subclasses that had been right, and now repeated batches: one merged pairs and kept the inherited `__len__`, and one copied its batches and passed over the first. Up to their first batch they make the same calls as one that fetches ahead. None of the three is commoner, so the fix was undone. Case: `diff_hf`.
 
 That case also shows, with or without the fix, that a resume reads on past the end of a subclass which ends each epoch early. No fix for that has been tried.
 
-## Still open
+## What stayed open then
+
+**None of this is open now.** [The program now commits its position](../../the-position-is-committed.md), and the loader guesses nothing.
 
 - A wrapper takes two batches and yields a new object, and then one for each. It may hold the second, and then a resume must begin with that. Or it has dropped the first, and then a resume must not. The calls are the same, and we err towards a repeat. On a thread the same goes for any batch that is dropped.
 - A wrapper of another length takes four batches and yields a new object. It may have merged all four, or two and hold two. Its later batches need not be as large as its first. All count, as before, and so does a batch of which a wrapper has yielded only a part.

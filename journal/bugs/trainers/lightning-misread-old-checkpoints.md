@@ -10,6 +10,6 @@
 **Fix.** Both copies are corrected, and only where the key that 0.2.0 added is missing. Lightning's count of `zero_grad` calls shows whether gradients were waiting.
 If its counts rule out today's accumulation and allow several others, the resume asks for `untrained`.
 
-**What is left.** After 7 batches and one step, the counts are the same for 4, 5 and 6 batches a step. A resume that changes from one of those to another cannot be told from one that does not. `untrained` overrules it.
+**What was left.** After 7 batches and one step, the counts are the same for 4, 5 and 6 batches a step. A resume that changes from one of those to another cannot be told from one that does not. `untrained` overrules it. Such a checkpoint [is now refused until the user vouches for it](../../a-missing-field-is-never-guessed.md).
 
 **Test.** `test_unstepped_batches.py`.

@@ -20,4 +20,4 @@ If the weights cannot be read, or a forward pass writes to them, an epoch with n
 Found by a tester of this fix (`lightning_renorm_counts_as_a_step`). A module that scaled a weight after each batch lost the batches before each epoch's first step.
 Now a change to the weights counts only until an optimizer has stepped, also in an earlier run. Test: `test_lightning_takes_no_norm_for_an_update_once_an_optimizer_has_stepped`.
 
-Before a job's first step it is still open. A module that updates by hand beside an idle optimizer, and clears its gradients late, has shown the same by then.
+Before a job's first step it stayed open, until [frameworks committed at their step](../../frameworks-commit-at-their-step.md). A module that updates by hand beside an idle optimizer, and clears its gradients late, has shown the same by then.

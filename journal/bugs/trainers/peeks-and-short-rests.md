@@ -16,6 +16,8 @@ One that nothing bounds is a pass. Any other is judged as before.
 
 **Tests.** In `test_epoch_loader.py`, `test_a_peek_in_a_for_statement_does_not_use_up_what_a_resume_left`, and those from `test_a_look_after_a_warm_up_does_not_use_up_a_short_rest` to `test_looks_of_unknown_length_do_not_use_up_a_short_rest`.
 
-## Still open
+## What stayed open then
+
+**None of this is open now.** [The program now commits its position](../../the-position-is-committed.md), and the loader guesses nothing.
 
 A statement with a computed bound, or a `break` on any other condition. To go by whether the gradients are still there would not do: a warm-up may leave them for the loop's first `zero_grad`, which comes after the loader has answered, and its batches would be missed.

@@ -16,7 +16,9 @@ Bytecode would need no exchange, but it differs with each version of Python.
 
 **Tests.** `test_ranks_get_equal_passes_whichever_of_them_have_the_programs_source` and the next in `test_epoch_loader.py`, and `test_train_workers_get_the_source_of_the_drivers_script` in `test_ray.py`.
 
-## Still open
+## What stayed open then
+
+**The loader reads no source now,** since [the program commits its position](../../the-position-is-committed.md). So ranks cannot differ by it, and the fix above is gone with its tests.
 
 Ranks that are given `local=`. That argument promises to ignore the group, and one rank alone may make such a dataset, so it may make no collective call.
 We tried two fixes. Each passed the bug's test, and broke a program that is right today:

@@ -18,7 +18,7 @@ The count in a first burst follows the batch in use. Two equal bursts with a ste
 Nothing else follows from a second burst if the first held nothing: a tester of this fix found groups behind a filter taken for held (`test_a_loop_may_step_on_each_of_a_group_that_a_filter_has_thinned`).
 
 Of 1,596 pairings of wrappers, loops and skipped batches, every state was right in 517 before, and is in 1,241. None has more wrong states than it had. With no batch skipped, nearly all that is left is at a process's first step or group.
-[What is open](batches-fetched-ahead.md#still-open) is listed there.
+[What stayed open](batches-fetched-ahead.md#still-open) ended once programs committed their position.
 
 **Cost.** The looks take longer. At worst, in a pass with no work that keeps every batch behind a generator, its first 64 fetches took 1.7 s in place of 0.6.
 Weak references to more tensors, and a callback when one goes, until a pass's second backward pass. Python drops an exception that a signal's handler raises within such a callback, as within any finalizer. One more private name of PyTorch, which may be missing.

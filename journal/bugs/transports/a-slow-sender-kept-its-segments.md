@@ -7,7 +7,7 @@
 **Cause.** Speeds are unknown as a stream begins, so the slow one got as many chunks as the other. Only an early start and a pass in file order ever took any back.
 
 **Fix.** Once all segments are handed out and a sender has been idle for a second, another loses its chunks if it has sent under a quarter of what the others have since it got the oldest. Each chunk moves once.
-It must also say that it waits for its reads. We first went by the bytes alone, and in a simulated job whose relay paused for slow disks, a sound sender lost the chunk that it had just been given. So a sender with a slow port still keeps its segments.
+It must also say that it waits for its reads. We first went by the bytes alone, and in a simulated job whose relay paused for slow disks, a sound sender lost the chunk that it had just been given. So a sender with a slow port still keeps its segments: `a_sender_behind_a_slow_port_costs_a_stream_a_second` is expected to fail. That drives the master's scheduler alone, and no real port.
 
 **Tests.** Those of `master/src/director/segments/tail.rs`.
 

@@ -14,7 +14,7 @@ Without any it says so, and turns greetings down until it moves again.
 An outage of the whole store makes every holder stuck. If that loss were final, each sender would then read all of the corpus.
 So a holder that is back keeps its share, up to three times.
 
-**Left.** `run` still waits for the machine that has lost the store, which logs why. Its stuck reads hold the lock of its staging folder,
-and its sender must stage before it joins, so a launch without it needs a way to begin with fewer senders than were asked for.
+**Left at first.** `run` still waits for the machine that has lost the store, which logs why. Its stuck reads hold the lock of its staging folder,
+and its sender must stage before it joins, so a launch without it needs a way to begin with fewer senders than were asked for. The lock [is no longer held across reads](../corpus/senders-waited-for-a-shared-folder.md), and a launch does without any automatic sender.
 
 **Tests.** `test_the_share_of_a_sender_whose_disk_hangs_is_taken_over` and `test_the_share_of_a_sender_that_loses_the_store_is_indexed_by_the_others` in `tests/test_shares.py`.

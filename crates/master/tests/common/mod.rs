@@ -13,7 +13,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use bytes::Bytes;
 use reshuffle_master::{Expected, Ledger, Master, MasterConfig, Saved};
 use reshuffle_node::{Machine, Time, Vitals};
-use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile};
+use reshuffle_plan::{JobSpec, Membership, SchemeKind, SizeProfile, grid::GridSpec};
 use reshuffle_wire::{
     control::{MasterId, RunId, ToMaster},
     frame::Incarnation,
@@ -32,6 +32,17 @@ pub const EVICT_AFTER_S: u64 = 30;
 
 pub fn spec() -> JobSpec {
     JobSpec::of_sizes(SchemeKind::Ring, 0.5, SizeProfile::of(4, |_| 1))
+}
+
+/// A running job with readers and a `--manifest`.
+pub fn with_a_manifest(workers: usize) -> Job {
+    let mut config = named(workers);
+    config.corpus.pinned = "/manifest".into();
+    let mut job = Job::new(config, 1);
+    job.spec = JobSpec::of_sizes(SchemeKind::Grid, 0.5, SizeProfile::of(40, |_| 1));
+    job.spec.grid = Some(GridSpec::new(4, 0));
+    job.restart_master(0);
+    job.begun()
 }
 
 pub fn config(workers: usize) -> MasterConfig {

@@ -68,13 +68,13 @@ mod tests {
 
     /// Each sender finishes one of 128 chunks every so many tenths of a second, unless the link rests. Returns the tenths that
     /// the stream takes, and how many senders lose work.
-    fn run(tenths_a_chunk: [u64; 2], rests: std::ops::Range<u64>) -> (u64, usize) {
+    fn run(tenths_a_chunk: [u64; 2], rests: std::ops::Range<u64>, waits_for_reads: bool) -> (u64, usize) {
         let (senders, mut scheduler) = ([LinkId(0), LinkId(1)], SegmentScheduler::new(128 << 20, 0));
         for tenths in 1.. {
             let ready = scheduler.without_the_slow(senders.into());
             scheduler.hand_out(&ready, SEGMENTS);
             scheduler
-                .find_laggards(ms(100 * tenths), &ready, |_| !rests.contains(&tenths))
+                .find_laggards(ms(100 * tenths), &ready, |_| waits_for_reads && !rests.contains(&tenths))
                 .into_iter()
                 .for_each(|it| scheduler.take_back(it));
             for (sender, each) in senders.into_iter().zip(tenths_a_chunk) {
@@ -93,14 +93,21 @@ mod tests {
 
     #[test]
     fn a_sender_that_is_twenty_times_slower_costs_a_stream_a_second() {
-        let (tenths, losers) = run([1, 20], 0..0);
+        let (tenths, losers) = run([1, 20], 0..0, true);
         assert!(tenths <= 128 + 10 && losers == 1, "{tenths}");
+    }
+
+    #[test]
+    #[ignore = "a known issue"]
+    fn a_sender_behind_a_slow_port_costs_a_stream_a_second() {
+        let (tenths, _) = run([1, 20], 0..0, false);
+        assert!(tenths <= 128 + 10, "{tenths}");
     }
 
     #[test]
     fn no_sender_loses_work_because_the_link_rests() {
         for start in 0..100 {
-            assert_eq!(run([1, 3], start..start + 50).1, 0, "{start}");
+            assert_eq!(run([1, 3], start..start + 50, true).1, 0, "{start}");
         }
     }
 }
