@@ -4,6 +4,7 @@
 
 import os
 import shutil
+import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -137,6 +138,24 @@ def test_a_running_job_loses_a_row_that_is_taken_down_under_a_new_name_and_readi
     assert keys_of(job, 1) == {"a.jsonl#0", "a.jsonl#2"}
 
 
+@pytest.mark.parametrize("may_list", [False, True])
+def test_an_added_row_is_taken_down_under_a_later_name_and_reading(
+    up: Up, store: Any, folder: Path, take_down_reading: Any, may_list: bool
+) -> None:
+    flags = ["--manifest", manifest := f"{store.url}/job"]
+    write(folder, {"web/a.jsonl": shard_of(0), "news/b.jsonl": shard_of(1, 2, 3)})
+    output_of("index", corpus := folder / "web", *flags)
+    job = up(1, "--job", "ours", "--readers", 2, *flags, corpus=corpus)
+    job.epoch(0)
+    job.command("corpus", "add", f"news={folder}/news")
+    everything = keys_of(job, 1)
+    shutil.copy(folder / "news/b.jsonl", corpus / "c.jsonl")
+    output_of("index", corpus, *flags, "--columns", "id")
+    store.may_list = may_list
+    take_down_reading(manifest, "c.jsonl#1", corpus)
+    assert everything - keys_of(job, 2) == {"news/b.jsonl#1"}
+
+
 def test_a_file_that_has_taken_a_former_ones_name_is_not_read_as_that(
     folder: Path, manifest: Path, index: Index, take_down_reading: Any
 ) -> None:
@@ -246,6 +265,31 @@ def test_a_link_keeps_what_ties_its_takedown_to_a_row_once_its_target_is_deleted
     shutil.rmtree(second.parent)
     job.restart("m0")
     assert keys_of(job, 2) == {"a.jsonl#0", "a.jsonl#2"}
+
+
+@pytest.mark.parametrize("kind", ["takedown-", "found-"])
+def test_takedowns_and_their_notes_are_read_side_by_side(
+    store: Any, folder: Path, take_down: TakeDown, kind: str
+) -> None:
+    line = ["index", folder, "--manifest", manifest := f"{store.url}/job"]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*line)
+    take_down(manifest, ["a.jsonl#0"])
+    take_down(manifest, ["a.jsonl#1"])
+    write(folder, {"b.jsonl": shard_of(3)})
+    output_of(*line)
+    asked, are_both_asked, were_together = set(), threading.Event(), []
+
+    def answer_both_together(request: Any) -> None:
+        if request.command == "GET" and request.path.startswith(f"/job.{kind}"):
+            asked.add(request.path)
+            if len(asked) == 2:
+                are_both_asked.set()
+            were_together.append(are_both_asked.wait(30))
+
+    store.interfere = answer_both_together
+    assert visible(folder, manifest) == {"a.jsonl#2", "b.jsonl#0"}
+    assert set(were_together) == {True}
 
 
 def test_indexing_a_mixture_of_rows_again_reads_only_its_new_files(
