@@ -292,6 +292,74 @@ def test_takedowns_and_their_notes_are_read_side_by_side(
     assert set(were_together) == {True}
 
 
+@pytest.fixture
+def former(store: Any, folder: Path) -> Path:
+    """The file of a manifest at a URL, since which a shard has got a new name and reading."""
+    line = ["index", folder, "--manifest", f"{store.url}/job"]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*line)
+    (folder / "a.jsonl").rename(folder / "b.jsonl")
+    return (
+        store.root
+        / output_of(*line, "--columns", "id").split("give it --manifest ")[1].split()[0].split("/")[-1]
+    )
+
+
+@pytest.mark.parametrize("status", [400, 403])
+def test_a_takedown_is_not_confirmed_past_a_former_manifest_that_it_cannot_open(
+    store: Any, folder: Path, listing: Listing, former: Path, status: int
+) -> None:
+    line = [
+        "takedown",
+        "--manifest",
+        f"{store.url}/job",
+        "--keys",
+        listing(["b.jsonl#1"]),
+        "--corpus",
+        folder,
+    ]
+    store.interfere = lambda it: (it.command, it.path) == ("GET", f"/{former.name}") and (status, b"")
+    done = command(*line)
+    assert (done.returncode, "write {} in its place" in done.stderr) == (1, True)
+    store.interfere = lambda _: None
+    former.write_text("{}")
+    output_of(*line)
+
+
+def test_keys_that_may_not_list_take_down_past_a_deleted_manifest(
+    store: Any, take_down: TakeDown, former: Path
+) -> None:
+    former.unlink()
+    store.may_list = False
+    store.interfere = lambda it: (
+        it.command in ("GET", "HEAD")
+        and ("?" not in it.path and not (store.root / it.path[1:]).exists() and DENIAL)
+    )
+    assert "took down 1" in take_down(f"{store.url}/job", ["b.jsonl#1"])
+
+
+def test_a_takedown_that_was_carried_over_needs_no_former_manifest(
+    store: Any, folder: Path, take_down_reading: Any, former: Path
+) -> None:
+    take_down_reading(manifest := f"{store.url}/job", "b.jsonl#1", folder)
+    store.interfere = lambda it: it.path == f"/{former.name}" and DENIAL
+    assert visible(folder, manifest, columns=["id"]) == {"b.jsonl#0", "b.jsonl#2"}
+
+
+def test_a_takedown_reads_a_file_that_was_only_copied_onto_itself(
+    monkeypatch: pytest.MonkeyPatch, manifest: Path, take_down_reading: Any
+) -> None:
+    line = ["index", "s3://bucket", "--no-staging", "--manifest", manifest]
+    with bucket(monkeypatch, objects := {"a.jsonl": shard_of(0, 1, 2)}, headers := {"b.jsonl": {}}):
+        output_of(*line)
+        objects["b.jsonl"] = objects.pop("a.jsonl")
+        former = output_of(*line, "--columns", "id").split("give it --manifest ")[1].split()[0]
+        headers["b.jsonl"]["ETag"] = '"another"'
+        take_down_reading(manifest, "b.jsonl#1", "s3://bucket")
+        objects["a.jsonl"] = objects.pop("b.jsonl")
+        assert visible("s3://bucket", former) == {"a.jsonl#0", "a.jsonl#2"}
+
+
 def test_indexing_a_mixture_of_rows_again_reads_only_its_new_files(
     monkeypatch: pytest.MonkeyPatch, manifest: Path
 ) -> None:

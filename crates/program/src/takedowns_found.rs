@@ -1,9 +1,9 @@
 //! To find a takedown's samples in a manifest that was indexed anew takes a pass over it. `reshuffle index` makes that
 //! pass once, and notes the ids in a file `MANIFEST.found-HASH`. A note that is missing or damaged costs only time.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, slice};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use reshuffle_corpus::{CorpusError, Manifest, Patience, Takedown, TakenSamples, set_aside_extension};
 use serde::{Deserialize, Serialize};
 
@@ -85,13 +85,14 @@ pub fn open_by_digest(home: &ManifestPlace, digest: [u8; 32]) -> Result<Option<M
     Ok(None)
 }
 
-/// Visits the manifest at `home`, each that is set aside there, and those of added sources, apart from the one with this digest.
+/// Visits the manifest at `home`, each that is set aside there, and those of added sources, apart from the one with
+/// this digest. It then fails if it could not open one.
 pub fn visit_all(
     home: &ManifestPlace,
     digest: [u8; 32],
     mut visit: impl FnMut(&ManifestPlace, &Manifest) -> Result<()>,
 ) -> Result<()> {
-    let mut seen = HashSet::from([digest]);
+    let (mut seen, mut unopened) = (HashSet::from([digest]), None);
     let mut try_at = |extension: Option<&String>| {
         let names = |digest| [set_aside_extension(digest), added_extension(digest)];
         if extension.is_some_and(|own| seen.iter().any(|&it| names(it).contains(own))) {
@@ -99,8 +100,19 @@ pub fn visit_all(
         }
         let place = extension.map_or_else(|| home.clone(), |it| home.beside(it));
         let manifest = match place.open_privately() {
-            Err(error) if error.is_transient() || error.is_denied() => return Err(error.into()),
-            Err(_) => return Ok(()),
+            Err(error) => {
+                let is_absent =
+                    |it| home.look(slice::from_ref(it), Patience::Reports).is_ok_and(|it| it[0].is_none());
+                if !is_no_manifest(&error) && !extension.is_some_and(is_absent) {
+                    let way_on =
+                        extension.map(|_| ". If no job uses it, delete it, or write {} in its place");
+                    let way_on = way_on.unwrap_or_default();
+                    unopened.get_or_insert(anyhow!(
+                        "{place} may have these rows too, and cannot be opened ({error}){way_on}"
+                    ));
+                }
+                return Ok(());
+            }
             Ok(manifest) => manifest,
         };
         // Drafts, and the manifests of a mixture's sources, have such names too.
@@ -120,7 +132,16 @@ pub fn visit_all(
     set_aside()?.iter().try_for_each(|it| try_at(Some(it)))?;
     // An `index` may meanwhile move a manifest from its suffix to `home`, and another one back.
     try_at(None)?;
-    [set_aside()?, added_extensions(home)?].concat().iter().try_for_each(|it| try_at(Some(it)))
+    [set_aside()?, added_extensions(home)?].concat().iter().try_for_each(|it| try_at(Some(it)))?;
+    unopened.map_or(Ok(()), Err)
+}
+
+/// Whether the file has been read, and is something else, such as a placeholder or another file's draft.
+fn is_no_manifest(error: &CorpusError) -> bool {
+    match error {
+        CorpusError::Unusable { problem, .. } => problem.ends_with("is not a manifest"),
+        other => matches!(other, CorpusError::BadManifest { .. } | CorpusError::BadView { .. }),
+    }
 }
 
 /// Keys that may not list go by the jobs' change files.

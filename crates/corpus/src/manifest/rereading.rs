@@ -222,8 +222,13 @@ impl<'a> Rereading<'a> {
         else {
             return Ok(false);
         };
-        let renamed = Renamed { source: &*source, file: &row.file.file };
-        let file = File { path: path.into(), ..row.file.file.clone() };
+        let mut stored = row.file.file.clone();
+        // Its hashes then show whether it is still that file.
+        if self.unread.is_some() {
+            stored.stamp.version.clear();
+        }
+        let renamed = Renamed { source: &*source, file: &stored };
+        let file = File { path: path.into(), ..stored.clone() };
         let (partitioning, meter, mut is_stopped) =
             (files.partitioning(), ProgressMeter::new(&|_| ()), false);
         let input = Input::new(&renamed, &file, &meter);
@@ -240,7 +245,7 @@ impl<'a> Rereading<'a> {
             }
             // The former file could be read that way, so a sound one that cannot is another.
             Err(error @ CorpusError::Unusable { .. }) if !error.is_denied() => {
-                let own = Input::new(&*source, &row.file.file, &meter);
+                let own = Input::new(&*source, &stored, &meter);
                 IndexedFile::tally(own, row.files.context(&row.files.partitioning())).map(|_| false)
             }
             outcome => outcome.map(|_| true),

@@ -164,7 +164,7 @@ impl Takedown {
         let all = Samples::of(whole);
         let mut found = vec![(Vec::new(), Vec::new(), Vec::new()); takedowns.len()];
         // One manifest at a time, since each has tables of its files.
-        for digest in FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest)) {
+        for digest in Self::manifests_with_marks(takedowns) {
             // The marks say all about samples that are read in place.
             let own = if all.has_rows() { open(digest)? } else { None };
             let (own_samples, mut taken) = (own.as_ref().map(Samples::of), Vec::new());
@@ -238,6 +238,12 @@ impl Takedown {
         Ok(found.into_iter().map(sets).collect())
     }
 
+    /// Blank marks say nothing of other manifests, so those need not open theirs.
+    fn manifests_with_marks(takedowns: &[&Self]) -> FxHashSet<[u8; 32]> {
+        let has_marks = |it: &&&Self| it.marks().iter().any(|it| *it != Mark::BLANK);
+        takedowns.iter().filter(has_marks).map(|it| it.manifest).collect()
+    }
+
     fn taken<'a>(&self, number: usize, own: Option<&Samples<'a>>) -> Result<Vec<Taken<'a>>, CorpusError> {
         let mut traits = own.map(|it| it.with_ids(&self.samples)).transpose()?.into_iter().flatten();
         let taken = |mark: Mark| Taken {
@@ -266,7 +272,7 @@ impl Takedown {
         if !now.has_rows() {
             return Ok(SampleSet::default());
         }
-        let digests = FxHashSet::from_iter(takedowns.iter().map(|it| it.manifest));
+        let digests = Self::manifests_with_marks(takedowns);
         let owns =
             digests.into_iter().filter(|&it| it != whole.digest()).filter_map(|it| open(it).transpose());
         let owns = owns.collect::<Result<Vec<_>, _>>()?;
