@@ -22,13 +22,13 @@ The rule was to let the code decide what the pages say, and never to call a weak
 | 10 | A resumed epoch started before its data was there, by default. | **Kept by design** ([why](an-early-start-on-a-resume.md)). No read gets unverified bytes, and `early_start=False` turns it off. |
 | 11 | An early start in file order no longer cost the same link bytes, and fast trainers waited for the whole pass. | **Kept by design,** since [that order](a-first-pass-in-file-order.md) reads the store in large ranges. The bound is a twelfth of the samples. |
 | 12 | A resume in the present epoch no longer "transfers nothing", but fetches what had been discarded. | **The earlier sentence was wrong** for a dataset that discards, as it does [by default](no-gap-by-default.md). The later one stays. |
-| 13 | A confirmed change was "never lost" only with four exceptions, of which one was a mistyped manifest URL. | That one is **fixed**: [only `index` writes a manifest](only-index-writes-a-manifest.md) (run: `test_new_machines_miss_no_drop_under_a_launch_with_a_mistyped_url`). [The others](../docs/recipes.md#where-changes-are-kept) give new machines no copy of the change, so nothing could tell them. |
+| 13 | A confirmed change was "never lost" only with four exceptions, of which one was a mistyped manifest URL. | That one is **fixed**: [only `index` writes a manifest](only-index-writes-a-manifest.md) (run: `test_new_machines_miss_no_drop_under_a_launch_with_a_mistyped_url`). [The others](../docs/recipes.md#where-changes-are-kept) give new machines no copy of the change, and are **listed**. |
 | 14 | Under `peers`, a worker could reserve an eighth of a slice less than its budget. | **Kept by design.** The budget is still never exceeded, and a full disk still cannot deadlock the job. |
 | 15 | A worker could be evicted after 3 s, and not 10 minutes. | **Kept by design:** only if [all other trainers have gone on without it](the-trainers-word.md). `--evict-after never` turns it off. |
 | 16 | A record that only an added or removed worker has lasted only while that worker stayed connected. | **Kept,** and stated in [the fault model](../docs/promises.md#where-that-ends). It takes the loss of every ledger's and every member's copy. |
 | 17 | An etcd that refuses connections paused training. | **Kept by design.** To go on let an earlier launch overwrite checkpoints, and [one claim](one-claim-in-etcd.md) now fences every command. |
 | 18 | A master that was started by hand exited on a missing manifest, and mirrors could fill nine tenths of a disk. | **Both kept by design.** The first [guards the job's changes](a-missing-manifest-is-never-a-first-start.md), and `--keep-trying` waits instead. [Mirrors give way](mirrors-that-give-way.md) to what a job needs; the moment in which they reach a quota is listed. |
-| 19 | A prefetcher that swallowed an error skipped the rest of an epoch, a lone `peek` could hang, and a stage that copies items could reorder them unnoticed. | The first is **fixed**: [the error stands](only-the-loop-gives-samples-up.md) (run). The second is **listed**. The third is listed as a buffer of your own that a commit passes over. |
+| 19 | A prefetcher that swallowed an error skipped the rest of an epoch, a lone `peek` could hang, and a stage that copies items could reorder them unnoticed. | The first is **fixed**: [the error stands](only-the-loop-gives-samples-up.md) (run). The other two are **listed**. |
 | 20 | The runs of 1,000 and 4,000 workers, and of whole multicast jobs, had left the benchmarks. | **Not repeated.** The benchmarks [say so](../docs/benchmarks.md#not-measured), and link [the earlier figures](figures-from-before-0-5-0.md). |
 | 21 | A standby could not begin a launch whose first master had died in mid-ballot, and two ways to found a job twice were suspected. Only the journal said so. | Both ways were real, and are **fixed**: [a launch needs every ledger](a-launch-needs-every-ledger.md). That cost is now in the changelog, the upgrade steps and the troubleshooting guide. |
 
