@@ -360,6 +360,36 @@ def test_a_takedown_reads_a_file_that_was_only_copied_onto_itself(
         assert visible("s3://bucket", former) == {"a.jsonl#0", "a.jsonl#2"}
 
 
+def test_keys_that_may_not_list_find_a_manifest_that_was_set_aside_in_a_folder(
+    store: Any, folder: Path, take_down_reading: Any
+) -> None:
+    line = ["index", folder, "--manifest", store.root / "job"]
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    output_of(*line)
+    (folder / "a.jsonl").rename(folder / "b.jsonl")
+    former = Path(output_of(*line, "--columns", "id").split("give it --manifest ")[1].split()[0])
+    store.may_list = False
+    take_down_reading(f"{store.url}/job", "b.jsonl#1", folder)
+    (folder / "b.jsonl").rename(folder / "a.jsonl")
+    with bug_shows():
+        assert ids_under(folder, former) == [0, 2]
+
+
+def test_a_touch_after_a_takedown_stops_nothing_on_a_former_manifest(
+    tmp_path: Path, folder: Path, index: Index, listing: Listing
+) -> None:
+    write(folder, {"a.jsonl": shard_of(0, 1, 2)})
+    index()
+    output_of("takedown", "--manifest", index("id"), "--keys", listing(["a.jsonl#1"]), "--corpus", folder)
+    snapshot = shutil.copytree(folder, tmp_path / "snapshot")
+    os.utime(folder / "a.jsonl", (1e9, 1e9))
+    second = index()
+    write(folder, {"b.jsonl": shard_of(5, 6, 7, 8)})
+    index()
+    with bug_shows(reshuffle.Error, saying="has other bytes"):
+        assert ids_under(snapshot, second, "id") == [0, 2]
+
+
 def test_indexing_a_mixture_of_rows_again_reads_only_its_new_files(
     monkeypatch: pytest.MonkeyPatch, manifest: Path
 ) -> None:

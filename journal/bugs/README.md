@@ -249,6 +249,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A move waited for an added manifest that had moved](changes/a-move-waited-for-an-added-manifest.md)
 - [Takedowns were read one by one](changes/takedowns-were-read-one-by-one.md)
 - [Carrying a takedown over had four gaps](changes/carrying-a-takedown-over-had-four-gaps.md)
+- [A moved place hid its former manifests](changes/a-moved-place-hid-its-former-manifests.md)
 - [A failed `index` left a demand for its draft](changes/a-failed-index-left-a-demand-for-its-draft.md)
 - [Deleting another manifest's folder stopped a job](changes/deleting-another-manifests-folder-stopped-a-job.md)
 - [A holder kept a rewritten shard under `--manifest`](changes/a-holder-kept-a-rewritten-shard-under-a-manifest.md)
