@@ -423,9 +423,9 @@ def test_plan_holds_under_the_grid_on_small_disks_for_many_samples():
     assert_plan_holds_for("--workers 8 --readers 16 --samples 104000 --sample-size 500 --disk 8125000")
 
 
-def assert_costs_alike_for_each_sample(job, followed, more):
+def assert_costs_alike_for_each_sample(job, followed, more, epochs=4):
     """`job` gives the flags for so many samples. With `followed` of them, `plan` follows disks in full."""
-    small, large = (ask(f"plan {job(it)} --epochs 4")["link_bytes"] / it for it in (followed, more))
+    small, large = (ask(f"plan {job(it)} --epochs {epochs}")["link_bytes"] / it for it in (followed, more))
     with bug_shows():
         assert large == pytest.approx(small, rel=0.02)
 
@@ -440,6 +440,45 @@ def test_plan_holds_under_the_grid_on_small_disks_for_many_workers():
     assert_costs_alike_for_each_sample(
         lambda samples: f"{job} --samples {samples} --disk {samples * 25 // 8}", 100_000, 104_000
     )
+
+
+@pytest.mark.parametrize(("workers", "readers"), [(100, 100), (100, 110)])
+def test_a_few_disks_stand_for_those_of_many_workers(workers, readers):
+    job = f"--workers {workers} --readers {readers} --sample-size 500"
+    slice_bytes = 500 * -(-readers // workers) / readers
+    assert_costs_alike_for_each_sample(
+        lambda samples: f"{job} --samples {samples} --disk {samples * slice_bytes * 1.25:.0f}",
+        100_000,
+        104_000,
+        epochs=10,
+    )
+
+
+def test_plan_holds_under_the_grid_on_small_disks_for_many_rounds():
+    """Disks are followed through the rounds of four epochs, but not of forty."""
+    job = "--workers 4 --readers 4 --rounds 8 --repeat a=1.5 --source a=synthetic:samples=2000,size=2000"
+    followed, summed = (ask(f"plan {job} --disk 2MB --epochs {epochs}") for epochs in (4, 40))
+    assert followed["workers_followed"] == 4
+    with bug_shows():
+        assert summed["link_bytes"] == pytest.approx(followed["link_bytes"], rel=0.02)
+
+
+@pytest.mark.parametrize("flags", ["--repeat a=1.2", "--repeat a=0.5"])
+def test_plan_holds_for_an_uncoded_mixture(flags):
+    sources = "--source a=synthetic:samples=400,size=5000 --source b=synthetic:samples=400,size=5000,seed=1"
+    job = f"--workers 3 --readers 6 --scheme uncoded --transport relay --spare 0.25 {sources} {flags}"
+    # A source that is read in half is whole only after two epochs.
+    later = ask(f"bench {job} --epochs {6 if '0.5' in flags else 5}")["epochs"][-4:]
+    sent = sum(epoch["payload_bytes"] - epoch["fetch_bytes"] for epoch in later) / 4
+    assert ask(f"plan {job} --epochs 4")["payload_bytes"] == pytest.approx(sent, rel=0.02)
+
+
+def test_plan_counts_the_masters_orders_for_each_round():
+    """Disks that hold the whole corpus are sent nothing else. A busy machine only adds to those, so the least counts."""
+    job = "--workers 3 --readers 3 --samples 300 --sample-size 1000 --transport relay --disk 1MB --rounds 8"
+    _, *later = ask(f"bench {job} --epochs 9")["epochs"]
+    least = min(epoch["link_bytes"] for epoch in later)
+    assert least / 2 < ask(f"plan {job}")["link_bytes"] < least * 2
 
 
 def test_plan_holds_for_an_uncoded_repeat_in_rounds():

@@ -71,9 +71,14 @@ impl MulticastMeter {
         let held_with_it = self.held_bytes * receivers as f64 / self.workers / block_bytes as f64;
         let in_a_packet = (1.0 + held_with_it).min(blocks_until(ANNOUNCE_AT_BYTES));
         let each = ANNOUNCEMENT_BYTES as f64
-            + self.connection_bytes(MESSAGE_HEAD_BYTES) / in_a_packet
+            + self.empty_packet_bytes() / in_a_packet
             + self.connection_bytes(0) / blocks_until(ACK_BYTES);
         receivers as f64 * each
+    }
+
+    /// What a packet of announcements takes beside them.
+    pub fn empty_packet_bytes(&self) -> f64 {
+        self.connection_bytes(MESSAGE_HEAD_BYTES)
     }
 
     /// What one request for repair brings, frames aside.

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use std::{iter::Sum, ops::Add};
 
-use reshuffle_plan::{Broadcast, Epoch, Label, Mask, SampleId, Stream, WorkerIx, bits};
+use reshuffle_plan::{Broadcast, Epoch, Label, Leg, Mask, SampleId, Stream, WorkerIx, bits};
 use reshuffle_wire::{
     ballot::ToHolder,
     block::Header,
-    control::{BallotNumber, Directive, FromMaster, Goal, GoalId, MasterId, Order, Release, RunId, Term},
+    control::{
+        BallotNumber, Directive, EarlyStart, FromMaster, Goal, GoalId, MasterId, Order, Release, RunId, Term,
+    },
     frame::{Incarnation, Sharding},
     message,
     patch::Patch,
@@ -84,17 +86,7 @@ impl Sum for Traffic {
 /// The master's orders in an epoch that is over before any heartbeat. Before the first epoch each worker is
 /// also told of the job and of every member.
 pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
-    let goal = Some(Goal {
-        id: GoalId(1),
-        epoch,
-        stream: Stream::Step,
-        leg: Default::default(),
-        pace: Default::default(),
-        yields_room: false,
-        first_step: None,
-        by_files: None,
-        early_start: None,
-    });
+    let goal = Some(goal(epoch, Leg::default()));
     let spec = job.spec.clone();
     let origin =
         JobRecord::origin(RunId(u128::MAX), Decisions::first(None, spec.clone(), job.members.clone()));
@@ -129,6 +121,32 @@ pub(crate) fn orders(job: &Job, epoch: Epoch) -> Traffic {
             link: Default::default(),
         });
     }
+    to_each_worker(job, orders)
+}
+
+/// What the master says beyond [`orders`], for a leg that is not its epoch's first. With rounds, trainers read by then.
+pub(crate) fn orders_of_a_later_leg(job: &Job, epoch: Epoch, leg: Leg) -> Traffic {
+    let early_start = (job.spec.rounds() > 1).then_some(EarlyStart::Released);
+    let directive =
+        Directive { goal: Some(Goal { early_start, ..goal(epoch, leg) }), ..Directive::default() };
+    to_each_worker(job, vec![Order::Direct(directive.into()), Order::StreamOver { goal: GoalId(1) }])
+}
+
+fn goal(epoch: Epoch, leg: Leg) -> Goal {
+    Goal {
+        id: GoalId(1),
+        epoch,
+        stream: Stream::Step,
+        leg,
+        pace: Default::default(),
+        yields_room: false,
+        first_step: None,
+        by_files: None,
+        early_start: None,
+    }
+}
+
+fn to_each_worker(job: &Job, orders: Vec<Order>) -> Traffic {
     let each: usize =
         orders.into_iter().map(|order| message::encode(&FromMaster { term: Term(1), order }).len()).sum();
     Traffic { link: each as f64 * f64::from(job.members.count()), port: each as f64, ..Traffic::default() }
@@ -181,6 +199,12 @@ impl<'a> TrafficMeter<'a> {
             Purpose::Fetch,
         );
         Traffic { repair: traffic.link, port: traffic.link / f64::from(self.job.members.count()), ..traffic }
+    }
+
+    /// Under multicast, the packet that begins a leg's announcements to each worker. It is not shared with the last leg's.
+    pub fn first_announcements(&self) -> Traffic {
+        let each = self.multicast.as_ref().map_or(0.0, MulticastMeter::empty_packet_bytes);
+        Traffic { link: each * f64::from(self.job.members.count()), port: each, ..Traffic::default() }
     }
 
     /// What the block of one sample weighs beside the sample, as it goes from one worker to another.

@@ -8,21 +8,34 @@ use reshuffle_plan::{
     grid::{GridSpec, Source},
 };
 
-use super::followed;
-use crate::{job::Job, traffic::Traffic};
+use super::followed::{self, Count};
+use crate::job::Job;
 
 /// With fewer, a slice's weight would vary by enough to matter on a tight disk.
 const SAMPLES_A_WORKER: u64 = 1000;
 const LEAST_SAMPLES: u64 = 32_000;
+const AMPLE_SAMPLES_A_READER: u64 = 2000;
+/// Bounds the time and the memory to make one.
+const MOST_SAMPLES: u64 = 4_200_000;
 /// By how much the miniature's layout may send another share of the corpus than the job's.
 const LAYOUT_TOLERANCE: f64 = 0.01;
 
-/// As [`followed::traffic_of_legs`], by a miniature. `None` if there is none that is like the job and can be followed.
-pub(super) fn traffic_of_legs(job: &Job, epochs: Range<Epoch>) -> Option<Vec<Traffic>> {
+/// How many samples a miniature has at least.
+pub(super) fn least_samples(job: &Job) -> u64 {
+    LEAST_SAMPLES.max(SAMPLES_A_WORKER * u64::from(job.members.count()))
+}
+
+/// Those of one that is more often like the job, since layouts depend on how many samples a reader has.
+pub(super) fn ample_samples(job: &Job) -> u64 {
+    let readers = job.spec.grid.as_ref().map_or(0, |it| it.readers);
+    least_samples(job).max(AMPLE_SAMPLES_A_READER * u64::from(readers))
+}
+
+/// As [`followed::traffic_of_legs`], by a miniature of so many samples. `None` if that is not like the job.
+pub(super) fn traffic_of_legs(job: &Job, samples: u64, epochs: Range<Epoch>, disks: u32) -> Option<Count> {
     let (settings, sizes) = (job.spec.grid.as_ref()?, &job.spec.sizes);
-    let samples = LEAST_SAMPLES.max(SAMPLES_A_WORKER * u64::from(job.members.count()));
     let is_unchanged = settings.additions.is_empty() && settings.removals.is_empty();
-    if samples >= sizes.samples() || !is_unchanged || !followed::can_follow(job, samples, epochs.end) {
+    if samples >= sizes.samples() || samples > MOST_SAMPLES || !is_unchanged {
         return None;
     }
     let (mut originals, mut profiles, mut sources) = (Vec::new(), Vec::new(), Vec::new());
@@ -50,8 +63,8 @@ pub(super) fn traffic_of_legs(job: &Job, epochs: Range<Epoch>) -> Option<Vec<Tra
         ..job.clone()
     };
     let is_fit = is_alike && !followed::has_heavy_samples(&miniature);
-    let traffic = is_fit.then(|| followed::traffic_of_legs(&miniature, epochs)).flatten()?;
-    Some(Vec::from_iter(traffic.into_iter().map(|it| it.times(scale))))
+    let count = is_fit.then(|| followed::traffic_of_legs(&miniature, epochs, disks)).flatten()?;
+    Some(Count { epochs: Vec::from_iter(count.epochs.iter().map(|it| it.times(scale))), ..count })
 }
 
 /// About this share of the ids, and as many for each reader. `None` if that leaves a reader none.

@@ -8,25 +8,28 @@ mod miniature;
 mod room;
 mod stream;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use rayon::prelude::*;
 use reshuffle_plan::{
-    Budget, Epoch, SampleId,
+    Budget, Epoch, Leg, SampleId, SchemeKind,
     grid::{Dealing, Grid, Stretch, Weight},
 };
 
 pub use self::advice::ring_link_bytes;
 pub(crate) use self::advice::{caveat, jump_passes_in_rounds, weak_shuffle};
-use self::{keeping::Supply, room::Room};
+use self::{followed::Count, keeping::Supply, room::Room};
 use crate::{
     figures::{DiskTooSmall, Figures},
     job::Job,
     load::Load,
     network::Transport,
     run::PlannedEpochs,
-    traffic::{Traffic, TrafficMeter, orders},
+    traffic::{Traffic, TrafficMeter, orders, orders_of_a_later_leg},
 };
+
+/// So many stand for all within about 1%. With only one, all would skip the same segments.
+const FEW_DISKS: RangeInclusive<u32> = 2..=8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Effort {
@@ -46,17 +49,42 @@ pub(crate) fn plan_epochs(job: &Job, epochs: u32, effort: Effort) -> Result<Plan
     let settled = job.spec.epochs_a_pass();
     let epochs = settled..settled + Epoch::from(epochs);
     let repeats = grid.lots().iter().any(|lot| lot.content().weight > Weight::ONE);
-    let follows = effort == Effort::Thorough && (repeats || room.kept_share() < 1.0);
-    let in_full =
-        || (!job.spec.has_plain_epochs()).then(|| followed::traffic_of_legs(job, epochs.clone()))?;
-    let counted =
-        follows.then(|| in_full().or_else(|| miniature::traffic_of_legs(job, epochs.clone()))).flatten();
+    let is_rough = match job.spec.scheme {
+        SchemeKind::Grid => repeats || room.kept_share() < 1.0,
+        _ => !job.spec.has_plain_epochs(),
+    };
+    let follows = effort == Effort::Thorough && is_rough;
+    let counted = follows.then(|| count(job, epochs.clone())).flatten();
     let bands = Bands { job, grid, dealing, room };
     Ok(PlannedEpochs {
-        later: bands.of_epochs(epochs, counted.as_deref()),
+        later: bands.of_epochs(epochs, counted.as_ref().map(|it| &it.epochs[..])),
         first: bands.of_epochs(0..1, None).remove(0),
-        workers_followed: counted.map_or(0, |_| job.members.count()),
+        workers_followed: counted.map_or(0, |it| it.disks),
     })
+}
+
+/// Follows the disks of the job or of a miniature: all if there is time, or else a few. `None` if neither can be done.
+fn count(job: &Job, epochs: Range<Epoch>) -> Option<Count> {
+    let (spec, workers) = (&job.spec, job.members.count());
+    let (is_coded, fills, all) =
+        (spec.scheme == SchemeKind::Grid, spec.fills_every_epoch(), spec.sizes.samples());
+    let follow = |samples: u64, disks: RangeInclusive<u32>| {
+        let most = followed::most_disks(job, samples, epochs.end).min(*disks.end());
+        if !disks.contains(&most) {
+            None
+        } else if samples == all {
+            followed::traffic_of_legs(job, epochs.clone(), most)
+        } else {
+            miniature::traffic_of_legs(job, samples, epochs.clone(), most)
+        }
+    };
+    let (least, ample) = (miniature::least_samples(job), miniature::ample_samples(job));
+    // An uncoded step leaves out only the segments of which a worker holds all. A miniature has far more of those.
+    let mut whole = [Some(all), (is_coded || fills).then_some(least)].into_iter().flatten();
+    let mut partial = [ample, least, all].into_iter().filter(|_| is_coded && !fills);
+    whole
+        .find_map(|samples| follow(samples, workers..=workers))
+        .or_else(|| partial.find_map(|samples| follow(samples, FEW_DISKS)))
 }
 
 struct Bands<'a> {
@@ -84,7 +112,7 @@ impl Bands<'_> {
         let (read_bytes, _) = self.weigh(&stretches, |_| 1.0);
         let (moved_bytes, _) =
             self.weigh(&stretches, |it| if it.tick == 0 { 1.0 } else { 1.0 - 1.0 / workers });
-        let (mut traffic, mut peer_bytes, mut written_bytes) = (orders(job, epoch), 0.0, moved_bytes);
+        let (mut traffic, mut peer_bytes, mut written_bytes) = (Traffic::default(), 0.0, moved_bytes);
         if let Some(supplies) = supplies {
             let header_bytes =
                 TrafficMeter::new(job).peer_header_bytes(SampleId(job.spec.sizes.samples() / 2));
@@ -114,8 +142,7 @@ impl Bands<'_> {
             traffic = traffic + self.stream(&ticks) + self.plain(&stretches, 1.0, unkept);
             written_bytes = ticks.iter().map(|it| self.written_bytes(it)).sum();
         }
-        let (traffic, share) =
-            (counted.map_or(traffic, |it| orders(job, epoch) + it), self.room.greatest_share());
+        let (traffic, share) = (self.orders(epoch) + counted.unwrap_or(traffic), self.room.greatest_share());
         let load = Load {
             link: traffic.link,
             port: traffic.port,
@@ -130,6 +157,17 @@ impl Bands<'_> {
             peer_bytes,
             self.room.peak_bytes(read_bytes),
         )
+    }
+
+    /// The master's orders, and what else it costs to begin each later leg. Between peers, or to disks that hold
+    /// everything, a round comes as one leg.
+    fn orders(&self, epoch: Epoch) -> Traffic {
+        let (job, has_steps) = (self.job, followed::is_sent_in_legs(self.job));
+        let is_sent = |leg: &Leg| leg.number == 0 || has_steps;
+        let later = followed::routes(job, epoch).skip(1).map(|route| route.leg).filter(is_sent);
+        let packets =
+            if has_steps { TrafficMeter::new(job).first_announcements() } else { Traffic::default() };
+        orders(job, epoch) + later.map(|leg| orders_of_a_later_leg(job, epoch, leg) + packets).sum()
     }
 
     /// The bytes and the samples of a share of each stretch.
