@@ -41,7 +41,7 @@ pub struct Fetch {
 
 struct OpenFetch {
     is_urgent: bool,
-    /// The samples that have reached its worker since it asked.
+    /// The samples that its worker has withdrawn since it asked.
     held: BTreeSet<SampleId>,
 }
 

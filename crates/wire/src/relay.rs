@@ -80,7 +80,7 @@ pub enum ToRelay {
     /// stream is in no hurry, so it pauses rather than overflow this worker's queue.
     AwaitsItsTurn,
 
-    /// From a worker: it holds these samples of this `Fetch` by now, so they need not be sent.
+    /// From a worker: it holds these samples of this `Fetch` by now, or no longer asks for them.
     Holds {
         number: u64,
         #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]
@@ -263,7 +263,7 @@ pub enum FromRelay {
     Terms(Terms),
     /// To a sender: its [`Offer`] is granted. It sends any one burst of the stream at once, or gives the credit up.
     Credit { number: u64 },
-    /// To a sender: the worker holds these samples of this `Fetch` by now.
+    /// To a sender: these samples of this `Fetch` need not be sent.
     Holds {
         ticket: u64,
         #[serde(deserialize_with = "at_most::<_, _, MAX_FETCH_SAMPLES>")]

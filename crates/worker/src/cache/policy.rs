@@ -48,6 +48,8 @@ pub struct Policy {
     pub(super) erasure: Erasure,
     /// How many plans there have been.
     pub plans: u64,
+    /// Whether trainers read the same slice under this plan as under the last.
+    pub has_kept_its_pins: bool,
     /// Rises whenever the segment limit may have moved.
     pub changes: u64,
     /// Rises whenever something may have to be fetched that did not before.
@@ -68,6 +70,7 @@ impl Policy {
             sizes,
             erasure: Erasure::default(),
             plans: 0,
+            has_kept_its_pins: false,
             changes: 0,
             shortages: 0,
             spoilt_blocks: 0,
@@ -108,6 +111,7 @@ impl Policy {
     /// Turns to a new plan, and frees what that has no use for.
     pub(super) fn switch_plan(&mut self, new: DiskPlanInput) {
         self.plans += 1;
+        self.has_kept_its_pins = matches!(new.readable, Readable::AsBefore);
         self.store.recall_unused_room();
         self.lose(&self.store.drafts().collect::<Vec<_>>());
         let missing_bytes = match &new.readable {

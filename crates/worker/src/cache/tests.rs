@@ -134,6 +134,20 @@ impl Rig {
         self.follow_within(share, Budget::Fixed(budget_bytes), readable);
     }
 
+    /// As when the master turns to another goal, and trainers read what they did.
+    pub fn turn_to(&mut self, share: Share) {
+        let input = DiskPlanInput {
+            most_budget_bytes: None,
+            share,
+            budget: Budget::Fixed(u64::MAX),
+            readable: Readable::AsBefore,
+            training_order: &[],
+            outgoing_bytes: 0,
+            is_filling: false,
+        };
+        self.cache.switch_plan(self.now, input);
+    }
+
     fn follow_within(&mut self, share: Share, budget: Budget, readable: &[u64]) {
         let readable = &Vec::from_iter(readable.iter().copied().map(SampleId));
         let outgoing_bytes = (readable.len() * self.size) as u64;

@@ -60,6 +60,8 @@ pub struct Fetcher {
     last_was_retry: bool,
     fetch_at: Time,
     window: WindowEstimator,
+    /// The plan under which the fetches were last looked at.
+    withdrew_in_plan: u64,
 }
 
 /// Samples to ask for. Pinned ones go first, since the others may wait for room that only trainers free.
@@ -310,7 +312,7 @@ impl Fetcher {
             let bytes = wanted.estimate_bytes(cache.sizes());
             self.fetches.insert(transport.fetch(now, FetchList { planned, ..wanted }, bytes, out), fetch);
         }
-        self.withdraw_what_has_come(now, cache, transport, out);
+        self.withdraw_the_needless(now, cache, transport, out);
         self.hurry_first_read(reading, transport, out);
         let list_at = self.to_fetch_throttle.due_at(cache.policy.shortages);
         list_at.into_iter().chain(Some(self.fetch_at).filter(|&at| at > now)).min()
@@ -330,22 +332,30 @@ impl Fetcher {
         }
     }
 
-    /// On a slow link the next epoch's stream may overtake a fetch.
-    fn withdraw_what_has_come(
+    /// On a slow link the next epoch's stream may overtake a fetch. And when the master turns to another goal, the new
+    /// plan may leave a fetch's samples to the stream, or not want them.
+    fn withdraw_the_needless(
         &mut self,
         now: Time,
         cache: &SampleCache,
         transport: &mut Upstream,
         out: &mut Outbox,
     ) {
+        let (plan, policy) = (cache.plan(), &cache.policy);
+        let is_new_plan = std::mem::replace(&mut self.withdrew_in_plan, policy.plans) != policy.plans;
+        // What trainers lack of a new slice or round is not pinned yet.
+        let has_turned = is_new_plan && policy.has_kept_its_pins && !plan.has_rounds();
         for (&id, Fetch { lacked: (samples, looked_at), .. }) in &mut self.fetches {
-            if now >= *looked_at + WITHDRAW_EVERY {
+            if has_turned || now >= *looked_at + WITHDRAW_EVERY {
                 *looked_at = now;
-                let is_whole =
-                    |it: &mut SampleId| cache.plan().holds(*it) && cache.store().first_gap(*it).is_none();
-                let held = Vec::from_iter(samples.extract_if(.., is_whole));
-                if !held.is_empty() {
-                    transport.withdraw(id, held, out);
+                let is_outdated =
+                    |it| has_turned && !plan.is_pinned(it) && (plan.awaits(it) || !plan.wants(it));
+                let is_needless = |&mut it: &mut SampleId| {
+                    (plan.holds(it) || is_outdated(it)) && cache.store().first_gap(it).is_none()
+                };
+                let needless = Vec::from_iter(samples.extract_if(.., is_needless));
+                if !needless.is_empty() {
+                    transport.withdraw(id, needless, out);
                 }
             }
         }
@@ -368,7 +378,7 @@ impl Fetcher {
         }
     }
 
-    /// Lists again what the fetch did not bring, and backs off if that was everything.
+    /// Lists again what the fetch did not bring, and backs off if that was everything and none was withdrawn.
     fn judge(&mut self, now: Time, fetch: &Fetch, cache: &SampleCache) {
         let mut missing = Vec::new();
         for &sample in &fetch.samples {
@@ -387,7 +397,8 @@ impl Fetcher {
             now,
             fetch.samples.iter().filter_map(|&sample| cache.store().size_of(sample)).sum(),
         );
-        if missing.len() == fetch.samples.len() {
+        let was_cut_short = fetch.lacked.0.len() < fetch.samples.len();
+        if missing.len() == fetch.samples.len() && !was_cut_short {
             self.fetch_at = now + self.backoff.prolong(fetch.most_bytes);
         } else {
             (self.backoff, self.fetch_at) = (FetchBackoff::default(), now);

@@ -73,6 +73,33 @@ fn a_stripe_that_comes_after_the_streams_end_is_completed() {
     assert!(!rig.cache.is_ready());
 }
 
+/// What a worker that is fetching samples 0 to 3, of which trainers wait for the first, withdraws after this.
+fn withdrawn_after(change: impl FnOnce(&mut Rig)) -> Vec<SampleId> {
+    let rig = &mut Rig::wanting(slice_of(4), 4, 100);
+    let (mut receiver, out) = (Receiver::connected(rig), &mut Outbox::default());
+    rig.cache.policy.pin(SampleId(0));
+    assert!(matches!(&receiver.fetches(Time::ZERO, rig)[..], [(_, wanted)] if wanted.samples.len() == 4));
+    change(rig);
+    receiver.turn(ms(1), rig, out);
+    let withdrawn = |action: &Action| match action {
+        Action::Send { head, .. } => match message::decode(&head[LENGTH_BYTES..]) {
+            Ok(ToRelay::Holds { samples, .. }) => Some(samples),
+            _ => None,
+        },
+        _ => None,
+    };
+    out.actions.iter().filter_map(withdrawn).flatten().collect()
+}
+
+#[test]
+fn a_turn_to_another_goal_withdraws_what_no_longer_needs_a_fetch() {
+    let fill = || Share { stream: Stream::Fill, ..slice_of(3) };
+    assert_eq!(withdrawn_after(|rig| rig.turn_to(fill())), [1, 2, 3].map(SampleId));
+    assert_eq!(withdrawn_after(|rig| rig.turn_to(slice_of(3))), [SampleId(3)]);
+    assert_eq!(withdrawn_after(|rig| rig.turn_to(Share { has_rounds: true, ..fill() })), []);
+    assert_eq!(withdrawn_after(|rig| rig.follow(fill(), u64::MAX, &[0, 1, 2, 3])), [], "after a release");
+}
+
 #[test]
 fn what_waits_for_the_disk_at_the_streams_end_is_not_missed() {
     let rig = &mut awaiting_sample_0(100);
