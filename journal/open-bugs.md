@@ -13,6 +13,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_wrong_bytes_under_the_right_headers_are_not_indexed` | [The first reading defines the corpus](bugs/corpus/faults-that-only-a-neighbour-shows.md). |
 | `test_a_fault_that_no_file_shows_is_refused` | [A right corpus may have the same files](bugs/corpus/faults-that-only-a-neighbour-shows.md). |
 | `test_a_dropped_sample_is_overwritten_in_place_in_an_earlier_releases_copy` | btrfs [turns copy on write off only for an empty file](bugs/security/staged-samples-stayed-on-btrfs.md#copies-of-earlier-releases). |
+| `test_a_relaunch_erases_a_takedown_in_the_folders_of_workers_that_it_does_without` | [Only a running worker erases in its folder](bugs/security/a-former-sender-kept-taken-down-samples.md#still-open). |
 | `test_up_resumes_a_job_of_0_3_0_that_fails_a_new_check_on_new_disks` | [Nothing says that the job has begun](bugs/upgrades/an-old-job-on-new-disks-looks-new.md). |
 | `test_no_holder_of_the_workers_key_takes_the_name_of_a_worker_that_stays_down` | All workers share one key, and a replacement must take the lost one's name. [Only a key for each worker would tell them apart](what-the-guards-leave-open.md). |
 | `no_holder_of_the_key_votes_in_the_name_of_a_worker_that_is_not_connected`, `at_an_operators_word_a_blank_master_believes_no_made_up_record`, `a_worker_cannot_seal_a_datagram_that_another_opens` | [All workers share one key](what-the-guards-leave-open.md). |
@@ -24,7 +25,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_timers_signal_that_another_process_sends_makes_no_sample_bad`, `test_virtual_ranks_with_no_group_and_no_log_folder_differ_on_unequal_machines` | Python tells a handler [nothing of the sender](bugs/trainers/a-signal-became-a-bad-sample.md#still-open), and torchrun then [tells a rank nothing of its number](bugs/trainers/virtual-local-ranks.md#still-open). |
 | `test_a_rank_prints_no_stack_trace_if_rank_0_destroys_its_group_first` | A destroyed group leaves no note, so [the listener](bugs/trainers/what-the-rules-for-trainers-bred.md) calls a store that has gone. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bugs/trainers/checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
-| `test_elastic_torchrun_takes_in_a_machine_that_comes_after_the_job_was_suspended` | [Torchrun forgets its agents](bugs/launches/torchrun-forgets-its-agents.md), and `run` makes the newcomer a member all the same. |
+| `test_a_machine_that_joins_as_training_ends_holds_up_no_other` | A torchrun that waits for a store [looks like a command that still saves](bugs/launches/a-last-newcomer-held-up-the-end.md). |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bugs/corpus/damaged-shards-lost-samples.md). No fix is possible. |
 | `test_indexing_takes_no_more_memory_for_more_loose_files` | [The list of files is in memory](indexing-in-bounded-memory.md). An attempt saved only a quarter. |
 | `test_an_impersonated_google_login_keeps_to_retry_after` | [Google's library retries by itself](waiting-out-throttling.md#googles-tokens), whatever policy it is given. |
@@ -63,6 +64,9 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_replacement_at_another_address_takes_over_a_standby_master` | [No list of masters may grow](masters-are-not-replenished.md) while a folder's list shows that a launch has stopped. |
 | `test_a_launch_outlasts_a_machine_that_freezes_in_a_rendezvous` | The head's agent waits 60 s for the frozen one, and then [fails, as it does with no `run`](hours-of-churn.md). |
 | `test_one_compressed_shard_that_only_all_disks_together_can_hold_is_read_once` | [Only mirrors are cut into stripes](stripes-of-one-large-file.md#what-is-left), and staged copies are not. |
+| `test_mirrors_give_way_as_a_quota_fills_that_the_system_does_not_tell` | [No file server is asked for its quota](limits-that-free-bytes-hide.md#what-is-left). |
+| `a_slow_fetch_of_the_manifest_does_not_hold_the_start_up` | [The head judges only a sender's pace at the store](bugs/launches/a-slow-fetch-of-the-manifest-holds-the-start-up.md). |
+| `test_indexing_does_not_flood_a_server_with_a_short_backlog` | [Nothing shows that a connection was dropped](bugs/corpus/a-short-backlog-slows-indexing.md). |
 | `test_senders_with_unequal_disks_that_together_have_room_read_the_store_once` | The deal knows only the number of senders. One small disk of four cost 1.43 passes in three epochs. |
 | `owners_that_the_master_hears_and_a_worker_cannot_reach_cost_one_wait` | Only [the master's list of silent owners](bugs/transports/silent-owners-one-after-the-other.md) makes those waits run side by side. A quarter of 64 owners cost 12 s, and of 96, 16 s. |
 | `a_new_master_has_nothing_sent_again_that_waits_for_a_slow_worker` | By the code, a worker waits only 500 ms for its relays before it tells a new master what it needs. A tester saw two epochs of six workers cost 0.52 to 0.58 of uncoded, and 0.37 with no such fault. |

@@ -38,7 +38,7 @@ The rule was to let the code decide what the pages say, and never to call a weak
 |---|---|---|
 | 1 | Whether a node writes a manifest at a URL that has none. | Only `reshuffle index` does. |
 | 2 | Whether a node that is given another job's manifest indexes again, or exits. | It uses the one that `index` has set aside, and otherwise exits with 2 (run). It indexes again only with no `--manifest`, or a damaged one. |
-| 3 | Whether a later launch can have samples that were taken down. | None trains on them. The validation split keeps its copy, with a warning. A line with another manifest is refused on machines that have the record; the exceptions are listed. |
+| 3 | Whether a later launch can have samples that were taken down. | None has them, except that the validation split keeps its own copy, with a warning. A line with another manifest is refused on machines that have the record; the exceptions are listed. |
 | 4 | What `RESHUFFLE_NO_TAKEDOWNS=1` waives. | The refusal of keys that cannot tell whether there is a takedown, and the wait in an outage. A job with readers must still read its change files. |
 | 5 | Whether a trainer that asks again can get a dropped sample. | No slice that a process gets anew has one. A process that asks again for the slice that it is reading keeps it if no master answers, which is listed. |
 | 6 | Which resumed epochs start early. | Only one that a PyTorch dataset resumes and that the job is in, unless trainers ask. |

@@ -146,6 +146,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A `dp_rank` from before a restart refused a loader](trainers/a-dp-rank-from-before-a-restart.md)
 - [Ranks' own states at an epoch's end wait, or part](trainers/own-states-at-an-epochs-end.md)
 - [A paused store parted the ranks' counts](trainers/a-paused-store-parted-the-counts.md)
+- [A second fit of one Trainer skipped an epoch](trainers/a-second-fit-skipped-an-epoch.md)
+- [A resumed validation read only part of the split](trainers/a-resumed-validation-was-partial.md)
 - [A private job's dead worker stayed dead](trainers/a-private-jobs-worker-stayed-dead.md)
 - [A new loader hid a prefetcher's error](trainers/a-new-loader-hid-a-prefetchers-error.md)
 
@@ -209,6 +211,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Every sender read all of a copied corpus](corpus/every-sender-read-a-copied-corpus.md)
 - [Senders waited for a shared staging folder](corpus/senders-waited-for-a-shared-folder.md)
 - [Mirrors took room that a job needed](corpus/mirrors-took-room-that-a-job-needed.md)
+- [Mirrors could take a pod's disk, or its memory](corpus/mirrors-could-take-a-pods-disk-or-memory.md)
+- [A server with a short backlog slows indexing](corpus/a-short-backlog-slows-indexing.md)
 - [A damaged mirror that could not be deleted stopped the job](corpus/a-damaged-mirror-could-not-be-deleted.md)
 - [Sources of one file all went to the first sender](corpus/sources-all-went-to-the-first-sender.md)
 - [Shards of few samples were mirrored on the wrong senders](corpus/shards-of-few-samples-were-read-twice.md)
@@ -240,6 +244,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Files that looked equal swapped names](changes/files-that-look-equal-swapped-names.md)
 - [A link lost its takedown's manifest](changes/a-link-lost-its-takedowns-manifest.md)
 - [A touched file stopped a former manifest](changes/a-touched-file-stopped-a-former-manifest.md)
+- [A move waited for an added manifest that had moved](changes/a-move-waited-for-an-added-manifest.md)
+- [Takedowns were read one by one](changes/takedowns-were-read-one-by-one.md)
 - [A failed `index` left a demand for its draft](changes/a-failed-index-left-a-demand-for-its-draft.md)
 - [Deleting another manifest's folder stopped a job](changes/deleting-another-manifests-folder-stopped-a-job.md)
 - [A holder kept a rewritten shard under `--manifest`](changes/a-holder-kept-a-rewritten-shard-under-a-manifest.md)
@@ -445,6 +451,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A pause during indexing dismissed sound senders](launches/a-pause-dismissed-senders.md)
 - [A shortage that left one thread free aborted `run`](launches/one-free-thread-aborted-run.md)
 - [Mirrors did not give way to a mixture's manifest](launches/mirrors-and-a-mixtures-manifest.md)
+- [A slow fetch of the manifest holds the start up](launches/a-slow-fetch-of-the-manifest-holds-the-start-up.md)
+- [A shortage of threads ended a plan](launches/a-shortage-of-threads-ended-a-plan.md)
 - [A large takedown kept a relaunch from gathering](launches/a-large-takedown-kept-a-launch-from-gathering.md)
 - [One machine's folder outvoted the others](launches/one-folder-outvoted-the-others.md)
 - [A replacement took an evicted machine's name](launches/a-replacement-took-an-evicted-name.md)
@@ -484,6 +492,11 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [An error of `run` on a machine that had rejoined ended the launch](launches/a-rejoiners-own-error-ended-the-launch.md)
 - [A machine that was cut off from the store held its launch up for ever](launches/a-machine-without-the-store-held-a-launch.md)
 - [Torchrun ignored SIGTERM while its store was frozen](launches/a-frozen-store-held-up-the-end.md)
+- [A machine that joins as training ends holds up the others](launches/a-last-newcomer-held-up-the-end.md)
+- [A rank was taken for torchrun's agent, and was not paused](launches/a-rank-was-taken-for-an-agent.md)
+- [Starting over read the settings' pipe again](launches/starting-over-read-a-pipe-again.md)
+- [The removal of a broken machine was recorded as an operator's](launches/a-broken-machines-removal-was-an-operators.md)
+- [A full disk hid a lost machine from waiting ranks](launches/a-full-disk-hid-a-lost-machine.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](launches/a-cut-off-launch-overwrote-checkpoints.md)
 - [`--replace` and a first `--job` passed over the job's folder](launches/a-folder-in-use-was-passed-over.md)
 - [A machine that came late deleted its named job](launches/a-late-machine-deleted-its-job.md)
@@ -577,12 +590,14 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A sender that could not read kept its work](transports/a-sender-that-cannot-read.md): a hung mount, a failing one, and two copies with a bad file each
 - [Healthy owners were given up](transports/healthy-owners-given-up.md): an owner that is busy, or hangs up on an idle caller
 - [Long waits that the simulation found](transports/long-waits-in-the-simulation.md): turns at relays and senders, announcements, and four mistakes of the judges
+- [Two seeds that cost bytes](transports/two-seeds-that-cost-bytes.md)
 - [Reads pushed out each other's samples, and a late plan took too much room](transports/reads-pushed-out-each-other.md)
 - [Rounds were sent plain](transports/rounds-were-sent-plain.md)
 - [A stream was repeated for spare copies](transports/a-stream-repeated-for-spare-copies.md)
 - [A port that drops large packets stopped the job](transports/a-port-that-drops-large-packets.md): an MTU black hole, and a cause in `status`
 - [One pause left a job on small packets for good](transports/small-packets-for-good.md)
 - [A port that drops large packets stalled a job with automatic senders](transports/a-black-hole-stalled-automatic-senders.md)
+- [A new black hole made senders give each other up](transports/a-new-black-hole-made-senders-give-each-other-up.md)
 - [An owner's time was granted in advance](transports/an-owners-time-was-granted-in-advance.md): a low `--peer-rate`, and a paused owner of long samples
 - [Silent owners were found one after the other](transports/silent-owners-one-after-the-other.md): a lost rack
 - [An exchange that trickled never counted as stalled](transports/an-exchange-that-trickles.md): `peers` with next to no spare, on a busy disk
@@ -671,6 +686,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 
 - [Any user of the machine could join a job](security/other-users-on-loopback.md)
 - [Writes followed another user's links](security/planted-folders.md)
+- [A renamed folder gave trainers another user's worker](security/a-renamed-folder-gave-trainers-another-worker.md)
+- [A launch believed a record that a worker had made up](security/a-launch-believed-a-made-up-record.md)
 - [A staged corpus was open to all](security/staged-corpus-was-public.md)
 - [A folder stood for whoever had its port](security/folder-stood-for-another-job.md)
 - [A copy of a folder stood for the original](security/a-copy-stood-for-the-original.md)
@@ -694,6 +711,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Dropped rows stayed in unfinished copies, and in those with other columns](security/dropped-rows-stayed-in-other-copies.md)
 - [Dropped samples stayed in blocks that a data file had given back](security/dropped-samples-in-a-cut-tail.md)
 - [Dropped samples stayed in staging folders](security/dropped-samples-stayed-staged.md)
+- [A former sender kept taken-down samples](security/a-former-sender-kept-taken-down-samples.md)
 - [Hellos filled the master's memory](security/hellos-filled-the-masters-memory.md)
 - [Figures used up a master's room](security/figures-filled-the-masters-disk.md)
 - [A sender at localhost listened everywhere](security/localhost-listened-everywhere.md)

@@ -18,6 +18,7 @@ from reshuffle.torch._bad_samples import BadSamples, attempt_each
 from reshuffle.torch._group import KnownGroup, has_process_group
 from reshuffle.torch._later_ranks import LaterRanks
 from reshuffle.torch._losses import note_earlier_losses, note_workers
+from reshuffle.torch._newcomers import watch_for_newcomers
 from reshuffle.torch._ranks import Ranks
 from reshuffle.torch._replicas import EarlyRank, Replica
 from reshuffle.torch._waits import wait_for
@@ -57,6 +58,7 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         self._needs_group = local is None
         self._known_group: KnownGroup | None = None
         self._ranks_key, self._later_ranks = uuid.uuid4().hex, LaterRanks.of_this_process()
+        watch_for_newcomers(self._socket)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         """Adds what a dataset that 0.5.0 has pickled lacks."""
