@@ -40,6 +40,7 @@ A developer who had written none of these changes read each one. They are all si
 | `test_a_loader_from_before_the_process_group_…` | A state that was loaded before the group must resume exactly, where it had to be refused. | Stricter. Ranks with their own states had come to load them at once, and in mid-epoch do so in turn again. A rank at its epoch's end waits for the others as it loads, so that case cannot. |
 | `test_it_takes_no_lock_and_changes_no_file_of_a_job` | Its set-up looks for the fetched manifest, since downloads have no lock file. | The same: it locks and compares every file. |
 | `test_refill.py`, `test_lying_head.py`, the device with bad sectors, one planted bug | A new parameter, a moved field, a moved line. | The same. |
+| `test_plan_holds_for_short_rounds_under_multicast` | It was an expected failure by chance. It must pass now, and is marked slow. | Stricter, but it needs a quiet machine. A quick test counts the same orders. |
 
 ## Tests that joined CI
 

@@ -34,6 +34,26 @@ Under `grid`, six samples of 1.85 slices hold 69% of the bytes, and a spare has 
 
 Neither keeps the half in every epoch. The first also passed the four epochs that the warning looks at, so the job would have gone over half unwarned. Both were taken out. `ring` costs 0.68 on that corpus.
 
+### What it would take
+
+No setting that keeps the budget helps that corpus. By the forecast, over 60 epochs:
+
+| | mean | worst |
+|---|---|---|
+| `grid`, 32 readers | 0.65 | 0.79 |
+| `grid`, 16 readers | 0.68 | 0.79 |
+| `lookahead` | 0.72 | 0.81 |
+| `ring` | 0.62 | 0.94 |
+| `grid` with a spare of 3, or 4 | 0.35, 0.34 | 0.63, 0.64 |
+
+Half leaves room for three of the six in an epoch, beside the light samples. A model of those six alone had random owners, and room on each disk for one more than it owns. Each went plain to all workers, and each kept the one that it would own soonest.
+Sent only when it was missed, 1.9 went in the mean epoch, and over three in 6% of 1,200. With three sent in every epoch, ahead of need, 0.6% were still over.
+
+So the mean could come well under half with no stripes, but that does not keep the promise for each epoch. It would also take a second scheme beside the bands, in senders, workers and the forecast: heavy samples that have their own clock and look many epochs ahead.
+We have no bound that rules the half out for this corpus, and built nothing.
+
+The sample of nearly a slice is a near miss. That job's worst epoch of 60 costs 0.55 under `ring`, 0.49 under `lookahead`, 0.44 with readers, and 0.43 with a spare of 2.5. That is one seed. To give more spare by default would break the budget.
+
 ## Rows of a few bytes
 
 Half allows a ring six rows, of which its packets take two. Its hash takes 32 bytes, so rows under 8 bytes cannot keep the half, and with ids, sizes and keys [rows under 13](bugs/forecasts/tiny-rows-over-half.md).

@@ -486,11 +486,20 @@ def test_plan_holds_for_an_uncoded_repeat_in_rounds():
     assert_plan_holds_for(f"{job} --source a=synthetic:samples=400,size=5000 --disk 1800kB")
 
 
+SHORT_ROUNDS = (
+    "--workers 8 --readers 8 --transport multicast --repeat a=2 "
+    "--source a=synthetic:samples=30,size=6000,seed=97,sigma=0.7"
+)
+
+
+@pytest.mark.slow
 def test_plan_holds_for_short_rounds_under_multicast():
-    assert_plan_holds_for(
-        "--workers 8 --readers 8 --rounds 4 --transport multicast --repeat a=2 "
-        "--source a=synthetic:samples=30,size=6000,seed=97,sigma=0.7"
-    )
+    """It needs a quiet machine: 2% is 250 bytes for each worker, which a few more messages would take."""
+    assert_plan_holds_for(f"{SHORT_ROUNDS} --rounds 4")
+
+
+def test_plan_holds_for_rounds_of_less_than_a_sample_for_each_worker():
+    assert_plan_holds_for(f"{SHORT_ROUNDS} --rounds 16")
 
 
 @pytest.mark.parametrize("flags", ["a=1.2 --spare 0.1", "a=1.5 --spare 0", "a=1.5 --disk 5MB"])

@@ -1,4 +1,4 @@
-"""A mixture that is resumed on new disks under its old master can cost 1.1 to 1.25 passes, and not 1.05.
+"""A mixture that is resumed on new disks under its old master can cost about 1.07 passes, and not 1.05.
 
 Cause: the first workers fetch while the others are still returning. See journal/workers-that-return-one-by-one.md.
 """
