@@ -474,7 +474,7 @@ def test_plan_holds_for_an_uncoded_mixture(flags):
 
 
 def test_plan_counts_the_masters_orders_for_each_round():
-    """Disks that hold the whole corpus are sent nothing else. A busy machine only adds to those, so the least counts."""
+    """Disks that hold the whole corpus are sent nothing else. A busy machine only adds orders."""
     job = "--workers 3 --readers 3 --samples 300 --sample-size 1000 --transport relay --disk 1MB --rounds 8"
     _, *later = ask(f"bench {job} --epochs 9")["epochs"]
     least = min(epoch["link_bytes"] for epoch in later)
