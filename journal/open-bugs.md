@@ -49,6 +49,7 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_small_mixture_with_no_spare_costs_no_more_than_the_job_says` | [Reads run ahead of the rounds](small-rounds-of-a-mixture.md), which then fetch the same samples. |
 | `test_plan_holds_under_the_grid_on_small_disks_for_many_rounds`, `test_plan_holds_under_the_grid_on_small_disks_in_rounds`, `test_plan_holds_for_rounds_of_less_than_a_sample_for_each_worker` | [To follow the disks](bugs/forecasts/plan-overstated-rounds-and-repeats.md) takes too long for the first, and the others depend on timing. |
 | `test_plan_holds_for_an_uncoded_repeat_in_rounds` | [Its bytes depend on the trainers' pace](bugs/forecasts/uncoded-repeats-in-rounds-were-not-foretold.md). |
+| `test_plan_holds_for_readers_whose_disks_just_hold_an_uneven_corpus` | [Such disks are not followed](bugs/forecasts/disks-that-just-hold-the-corpus.md). No fix was tried. |
 | `test_plan_holds_for_slices_of_a_few_hundred_bytes` | The master's orders [depend on timing](bugs/forecasts/a-forecast-for-large-samples.md#slices-of-a-few-hundred-bytes), and a forecast counts the least. |
 | `test_a_dropped_file_can_be_corrected_and_added_under_its_own_name` | The record has no kind of change that brings a key back or moves a source. [A trial of the first failed](a-dropped-key-stays-dropped.md). |
 | `a_worker_that_is_behind_and_has_to_fetch_keeps_the_next_stream` | A fetch's answer comes behind the next stream on the same link, so the worker [reads past that](running-on.md#the-design). It then cost 11% more than the same damage with no delay. No fix was tried. |

@@ -463,14 +463,21 @@ def test_plan_holds_under_the_grid_on_small_disks_for_many_rounds():
         assert summed["link_bytes"] == pytest.approx(followed["link_bytes"], rel=0.02)
 
 
-@pytest.mark.parametrize("flags", ["--repeat a=1.2", "--repeat a=0.5"])
+@pytest.mark.parametrize(
+    "flags", ["--repeat a=1.5", "--repeat a=0.5 --source b=synthetic:samples=400,size=5000,seed=1"]
+)
 def test_plan_holds_for_an_uncoded_mixture(flags):
-    sources = "--source a=synthetic:samples=400,size=5000 --source b=synthetic:samples=400,size=5000,seed=1"
-    job = f"--workers 3 --readers 6 --scheme uncoded --transport relay --spare 0.25 {sources} {flags}"
+    source = "--source a=synthetic:samples=400,size=5000"
+    job = f"--workers 3 --readers 6 --scheme uncoded --transport relay --spare 0.25 {source} {flags}"
     # A source that is read in half is whole only after two epochs.
     later = ask(f"bench {job} --epochs {6 if '0.5' in flags else 5}")["epochs"][-4:]
     sent = sum(epoch["payload_bytes"] - epoch["fetch_bytes"] for epoch in later) / 4
     assert ask(f"plan {job} --epochs 4")["payload_bytes"] == pytest.approx(sent, rel=0.02)
+
+
+def test_plan_holds_for_readers_whose_disks_just_hold_an_uneven_corpus():
+    source = "--source a=synthetic:samples=6000,size=3000,sigma=0.5"
+    assert_plan_holds_for(f"--workers 3 --readers 6 --scheme uncoded --transport relay {source}")
 
 
 def test_plan_counts_the_masters_orders_for_each_round():

@@ -645,6 +645,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Planned bytes counted as repair](forecasts/planned-bytes-counted-as-repair.md)
 - [No warning came for rows that were alike until compressed](forecasts/no-warning-of-padded-rows.md)
 - [`plan` overstated `grid` on small disks](forecasts/plan-overstated-small-disks.md)
+- [Disks that just hold the corpus](forecasts/disks-that-just-hold-the-corpus.md)
 - [`plan` overstated rounds and repeats](forecasts/plan-overstated-rounds-and-repeats.md)
 - [Uncoded repeats in rounds were not foretold](forecasts/uncoded-repeats-in-rounds-were-not-foretold.md)
 - [The check of memory ignored weights](forecasts/the-check-of-memory-ignored-weights.md)
