@@ -360,14 +360,17 @@ def test_a_takedown_reads_a_file_that_was_only_copied_onto_itself(
         assert visible("s3://bucket", former) == {"a.jsonl#0", "a.jsonl#2"}
 
 
+@pytest.mark.parametrize("release", ["now", "earlier"])
 def test_keys_that_may_not_list_find_a_manifest_that_was_set_aside_in_a_folder(
-    store: Any, folder: Path, take_down_reading: Any
+    store: Any, folder: Path, take_down_reading: Any, release: str
 ) -> None:
     line = ["index", folder, "--manifest", store.root / "job"]
     write(folder, {"a.jsonl": shard_of(0, 1, 2)})
     output_of(*line)
     (folder / "a.jsonl").rename(folder / "b.jsonl")
     former = Path(output_of(*line, "--columns", "id").split("give it --manifest ")[1].split()[0])
+    if release == "earlier":
+        (store.root / "job.made-aside").unlink()
     store.may_list = False
     take_down_reading(f"{store.url}/job", "b.jsonl#1", folder)
     (folder / "b.jsonl").rename(folder / "a.jsonl")

@@ -147,8 +147,10 @@ def test_no_manifest_is_lost_on_an_ordinary_store(store, folder, quirk):
     assert indexed("s3://bucket/a.jsonl", "--manifest", "s3://bucket/manifest")[0] == 10
     first = manifest.read_bytes()
     assert indexed("s3://bucket/b.jsonl", "--manifest", "s3://bucket/manifest")[0] == 1
-    (aside,) = folder.glob("bucket/manifest." + "?" * 16)
-    assert aside.read_bytes() == first != manifest.read_bytes()
+    assert first != manifest.read_bytes()
+    # A new manifest of rows is kept with its suffix too, before it is published.
+    suffixed = [it.read_bytes() for it in folder.glob("bucket/manifest." + "?" * 16)]
+    assert sorted(suffixed) == sorted([first, manifest.read_bytes()])
 
 
 @pytest.mark.parametrize("status", [403, 405])

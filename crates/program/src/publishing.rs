@@ -78,6 +78,10 @@ pub fn index_at(
             };
             // The user has now asked for this one, so a job may be pinned to it, though an old node may have made it.
             _ = fs::remove_file(path.with_added_extension("as-found"));
+            let replaced = found.as_ref().filter(|it| it.has_rows() && it.digest() != made.digest());
+            if let Some(replaced) = replaced.filter(|_| may_get_any) {
+                place.note_as_set_aside(replaced.digest())?;
+            }
             made
         }
         ManifestPlace::Url(shared) => {

@@ -30,7 +30,7 @@ pub const FOUND: &str = "found-";
 /// How the extension of each kind of file begins.
 const STEMS: [&str; 7] = [CHANGE, TAKEDOWN, WITNESS, REACHED, ADDED, VIEW, FOUND];
 
-/// The extensions of the manifests that were set aside from a URL, one on each line.
+/// The extensions of the manifests that were set aside, one on each line.
 const SET_ASIDE: &str = "made-aside";
 const MOST_LINKS: usize = 40;
 const READS_AT_ONCE: usize = 16;
@@ -83,11 +83,16 @@ impl ManifestPlace {
         Ok(names.iter().filter_map(|it| u64::from_str_radix(it, 16).ok()).map(u64::to_be_bytes).collect())
     }
 
-    /// For those who may not list.
+    /// For those who may not list, also once a folder has moved to a store. It takes in any that have no note yet.
     pub(crate) fn note_as_set_aside(&self, digest: [u8; 32]) -> Result<()> {
-        let (mut names, name) = (self.noted_as_set_aside()?, set_aside_extension(digest));
-        names.retain(|it| *it != name);
-        names.push(name);
+        let listed =
+            self.digests_set_aside()?.into_iter().map(|it| format!("{:016x}", u64::from_be_bytes(it)));
+        let mut names = self.noted_as_set_aside()?;
+        for name in listed.chain([set_aside_extension(digest)]) {
+            if !names.contains(&name) {
+                names.push(name);
+            }
+        }
         self.beside(SET_ASIDE).replace(names.join("\n").as_bytes())
     }
 
