@@ -52,7 +52,7 @@ Some fifty entries called something open, or a test expected to fail, that was s
 Three wrong answers were still there and had no line. All three were reproduced, and are listed:
 
 - [A cache that heeds nothing hides a takedown](bugs/changes/a-cache-with-no-age-hid-a-takedown.md).
-- [An Iceberg table whose log has random names, and may not be listed, passes](bugs/corpus/a-table-under-narrow-keys.md).
+- [An Iceberg table whose log has random names, and may not be listed, passes](bugs/corpus/a-table-under-narrow-keys.md). Since fixed.
 - [An addition misses the epochs that 0.5.0 noted for another order](bugs/changes/an-addition-rewrote-another-orders-epochs.md).
 
 Three refusals stay unlisted, since each names its way on and the guides have it as a step: a tie between two sets of names, a job that 0.3.0 had started over, and a move on a store that lists no views.

@@ -26,6 +26,8 @@ This page leads from the other tests in [the list](../tests/bugs/open.txt) to th
 | `test_a_rank_prints_no_stack_trace_if_rank_0_destroys_its_group_first` | A destroyed group leaves no note, so [the listener](bugs/trainers/what-the-rules-for-trainers-bred.md) calls a store that has gone. |
 | `test_an_iterable_with_a_seed_for_each_rank_may_end_half_way`, `test_a_loop_with_no_loader_and_a_seed_for_each_rank_may_stop_half_way` | A division with a seed for each rank [reads the same](bugs/trainers/checks-guessed-from-one-rank.md), and that must raise. No fix is possible. |
 | `test_a_machine_that_joins_as_training_ends_holds_up_no_other` | A torchrun that waits for a store [looks like a command that still saves](bugs/launches/a-last-newcomer-held-up-the-end.md). |
+| `test_ranks_on_a_disk_that_takes_no_write_hear_of_a_lost_machine` | `run` tells them [through a file](bugs/launches/a-full-disk-hid-a-lost-machine.md). |
+| `test_a_command_under_another_user_or_a_daemon_never_saves_after_its_successor` | `run` [can signal only its user's processes, and knows only its descendants](bugs/launches/a-pause-that-failed-was-claimed.md). |
 | `test_a_shard_whose_long_record_starts_like_damage_is_read` | [A damaged shard has the same bytes](bugs/corpus/damaged-shards-lost-samples.md). No fix is possible. |
 | `test_indexing_takes_no_more_memory_for_more_loose_files` | [The list of files is in memory](indexing-in-bounded-memory.md). An attempt saved only a quarter. |
 | `test_an_impersonated_google_login_keeps_to_retry_after` | [Google's library retries by itself](waiting-out-throttling.md#googles-tokens), whatever policy it is given. |

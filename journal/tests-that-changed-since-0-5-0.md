@@ -59,6 +59,19 @@ Another developer, who had written none of them, went through the checks that we
 | Three bounds in `test_file_order.py` | **Still looser on a busy machine,** and as strict on a quiet one: they widen only if the kernel says that a node waited 0.25 s for a core. To restore them would fail a right job under load. |
 | `test_read_ahead.py` | **Still narrower.** Hints yield to a late read by design, so what quick reads leave unread depends on timing. |
 
+## The last changes
+
+A developer who had written none of them read every line that the last fixes removed from a test. Those not named here were moved or share a helper now, must pass where they were expected to fail, or have more cases.
+
+| Check | Verdict |
+|---|---|
+| `test_new_machines_resume_a_job_whose_excluded_file_is_gone` | **Expected to fail again,** and listed, since its fix was undone. A new test demands that no flag passes a mistyped `--exclude`. |
+| Four tests in `test_same_sample.py` give `takedown` the corpus | The same samples are demanded, by a step that the upgrade guide has. Two also demand exit 1 without it. |
+| The two removed tests of a copy under fewer columns, and of a rewritten shard's mirror | As strict. The first is a case of its neighbour, with no second `index`. The second is in `test_outdated_copies.py`, where it waits for the deletion, and counts the copies that stay. |
+| The unit test of trickling bodies, in `requests.rs` | As strict. A watch is a quarter as long, and each case has the same bytes in the same time. Two cases are new. No case has a process that holds back. |
+| `test_the_package_has_one_polling_loop` | One more file is allowed, whose thread nobody waits for. |
+| The README's known issues | As strict, for the folded list. The summary above it names no tests. |
+
 ## Tests that joined CI
 
 The tests of the guides, of a job's lives and passes over a store, and of quotas are no longer marked slow. Each passed three or four runs, with two to four workers a core for the stores and up to two for the guides. These stay slow:

@@ -31,13 +31,13 @@ Every job would then need a shared place, a store's outage would stop epochs, an
 | etcd and every folder are lost within one permit's term | [A job's first launch](one-claim-in-etcd.md#limits), which finds the same empty etcd and folders, and must not wait. | `test_new_machines_wait_for_a_launch_that_etcd_has_just_forgotten` | `test_a_launch_waits_for_the_one_that_its_folders_remember_though_etcd_is_empty` |
 | An earlier launch is the first to reach an etcd that was wiped | [The only launch, after the same outage](one-claim-in-etcd.md#limits). | `test_an_earlier_launch_stays_paused_though_it_is_the_first_to_reach_an_empty_etcd` | `test_a_machine_that_cannot_reach_etcd_has_its_permit_from_the_leader_even_after_a_wipe` |
 | `run` and its keeper are killed together, and the next launch is elsewhere | [A machine that has lost power](bugs/launches/a-killed-run-left-processes.md). Nothing of ours is left to run there. | `test_what_a_killed_run_and_its_keeper_have_left_does_not_save_after_a_launch_elsewhere` | `test_the_next_launch_kills_what_is_left_after_run_and_its_keeper_were_killed` |
+| The command is a daemon's, or another user's | [A client that does the work itself](bugs/launches/a-pause-that-failed-was-claimed.md). For another user's process, the kernel refuses the signal. | `test_a_command_under_another_user_or_a_daemon_never_saves_after_its_successor` | `test_run_claims_no_pause_of_a_process_that_it_may_not_signal` |
 | With no etcd, an earlier launch goes on beside one on new machines | [The only launch](what-a-launch-cannot-tell.md#an-earlier-launch-on-other-machines-with-no-etcd). The two share no node and no record. | `test_with_no_etcd_a_launch_stops_once_there_is_a_later_one_on_new_machines` | `test_a_launch_that_is_cut_off_from_etcd_never_saves_after_its_successor` |
 | New machines find no files beside the manifest | [A manifest with no removals](bugs/changes/removals-that-no-file-shows.md). | `test_new_machines_miss_no_removal_though_the_files_beside_the_manifest_are_gone` | `test_harmed_change_files_are_refused_and_the_advice_works` |
 | Credentials read only the manifest and `made-0` | [Credentials that may not list](a-denial-needs-a-witness.md), beside no change. S3 denies a missing object to those. | `test_credentials_that_read_only_the_manifest_and_its_first_witness_miss_no_drop` | `test_keys_that_may_read_only_the_manifest_miss_no_change` |
 | A cache keeps a 404, heeds nothing and gives no age | [The server itself](bugs/changes/a-cache-with-no-age-hid-a-takedown.md), with no takedown. | `test_a_cache_that_heeds_nothing_and_gives_no_age_hides_no_takedown` | `test_a_cache_hides_no_takedown` |
 | A job of 0.4.0 misses a takedown | [That release's job with none](bugs/changes/removals-that-no-file-shows.md). It asks for no such file, and cannot be changed. | `a_job_of_0_4_0_trains_on_a_takedown` | `test_no_epoch_is_released_past_a_damaged_takedown` |
 | An addition misses what 0.5.0 noted for another order | [Another job's note](bugs/changes/an-addition-rewrote-another-orders-epochs.md). Its name is a hash, and it holds only a number. | `an_addition_misses_the_epochs_that_0_5_0_noted_for_another_order` | `test_an_addition_changes_no_epoch_of_another_order` |
-| A table's log has random names, and may not be listed | [A plain corpus under the same credentials](bugs/corpus/a-table-under-narrow-keys.md). To ask all of those for `--not-a-table` would close it. | `test_a_partition_is_refused_though_its_tables_unlisted_log_has_random_names` | `test_a_partition_is_refused_though_its_tables_log_may_not_be_listed` |
 | Damage leaves a sound record of 0.1.0 | [That record, undamaged](bugs/upgrades/damage-in-a-record-of-0-1-0.md). The format had no checksum. | `test_damage_that_leaves_a_sound_record_of_0_1_0_is_not_believed` | `test_a_flipped_bit_in_a_record_of_0_1_0_changes_no_slice` |
 
 ## The caller's

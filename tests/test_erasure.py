@@ -5,6 +5,7 @@ import gzip
 import json
 import os
 import random
+import resource
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -86,6 +87,16 @@ def test_a_copy_that_cannot_be_erased_is_named_and_shields_no_other(tmp_path, jo
     assert not holders(staging, gone)
     assert f"bad/{copy.name}" in job.command("status")
     shutil.rmtree(staging / "bad")
+    wait_until(lambda: "cannot erase" not in job.command("status"), "the sender has tried again")
+
+
+def test_a_sender_with_no_descriptor_left_reports_no_erasure_as_done(tmp_path, job, staging, gone):
+    change(job, *keys_to_drop(tmp_path))
+    assert len(read(job, 1)) == len(read(job, 2)) == 15
+    roomy = resource.prlimit(pid := job.nodes["s0"]["pid"], resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (0, roomy[1]))
+    wait_until(lambda: "cannot erase" in job.command("status"), "the sender says that it cannot look")
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, roomy)
     wait_until(lambda: "cannot erase" not in job.command("status"), "the sender has tried again")
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import reshuffle
-from cluster import assert_whole, output_of, set_flag, wait_until, write_corpus
+from cluster import GaveUp, assert_whole, output_of, set_flag, wait_until, write_corpus
 from faults.device import Device, mounted
 from launches import finish, train
 from open_bugs import bug_shows
@@ -248,6 +248,21 @@ def test_ranks_on_a_full_disk_hear_of_a_lost_machine(cleanup, site, tmp_path, co
     machines[2].cut_power()
     [told] = disk.glob("*/*.sock.losses")
     wait_until(lambda: '"w2"' in told.read_text(), "the ranks are told")
+
+
+@pytest.mark.slow
+def test_ranks_on_a_disk_that_takes_no_write_hear_of_a_lost_machine(cleanup, site, tmp_path, corpus):
+    disk = new_disk(cleanup, tmp_path, 64, "mkfs.ext4", "-q")
+    places = enumerate([disk.name, "b", "c"])
+    machines = [site.start(host, "--machines", "2:3", "--machine-rank", rank) for rank, host in places]
+    train(machines, 0, corpus)
+    wait_until(lambda: len(list(disk.glob("*/*.losses"))) == 2, "`run` has set room aside")
+    [told], [told_elsewhere] = (it.glob("*/*.sock.losses") for it in (disk, tmp_path / "b"))
+    subprocess.run(["chattr", "+i", told.parent, *disk.glob("*/*.losses")], check=True)
+    machines[2].cut_power()
+    wait_until(lambda: '"w2"' in told_elsewhere.read_text(), "the other machine's ranks are told")
+    with bug_shows(GaveUp):
+        wait_until(lambda: '"w2"' in told.read_text(), "the ranks are told")
 
 
 def assert_is_released(cluster, epochs):

@@ -199,6 +199,19 @@ def test_a_rank_that_does_not_show_torchruns_variables_is_paused_too(site, etcd,
     assert "(stopped)" not in agent.read_text()
 
 
+@pytest.mark.root
+@pytest.mark.usefixtures("corpus")
+def test_run_claims_no_pause_of_a_process_that_it_may_not_signal(site, etcd):
+    as_another = ["setpriv", "--reuid", 12345, "sh", "-c", "echo is ready as $$; exec sleep 600"]
+    prefix = ["setpriv", "--bounding-set", "-kill"]
+    machine = site.start("a", "--etcd", etcd.url, command=as_another, prefix=prefix)
+    machine.await_line("is ready as")
+    pid = machine.log.read_text().partition("is ready as")[2].split()[0]
+    etcd.process.send_signal(signal.SIGSTOP)
+    machine.await_line(f"cannot pause process {pid} ")
+    assert "the command is paused" not in machine.log.read_text()
+
+
 def test_only_a_launch_after_an_unclean_end_waits_for_the_commands_of_the_last(site, corpus, etcd):
     def terminate(machines):
         for machine in machines:

@@ -21,23 +21,66 @@ time.sleep(3600)
 """
 
 
+def torchrun_on(machines, port):
+    flags = (
+        f"--nnodes {machines} --max-restarts 3 --rdzv-backend c10d --rdzv-endpoint 127.0.0.1:{port} "
+        f"--rdzv-conf last_call_timeout=1,{rendezvous.NO_EXPIRY}"
+    )
+    return [*TORCHRUN, *flags.split(), "train.py"]
+
+
+def await_training(machines):
+    line = f"trains on {' '.join(f'w{number}' for number in range(len(machines)))}."
+    wait_until(lambda: all(line in it.log.read_text() for it in machines), f"each {line}")
+
+
 @pytest.mark.parametrize("hosts", ["ab", "a"], ids=["it waits for others", "it begins alone"])
 def test_a_newcomer_is_taken_in_though_all_heartbeats_had_expired(site, tmp_path, hosts):
     (tmp_path / "train.py").write_text(TRAINER)
-    port, least = free_port(), len(hosts)
-    torchrun = (
-        f"--nnodes {least}:{least + 1} --max-restarts 3 --rdzv-backend c10d --rdzv-endpoint 127.0.0.1:{port} "
-        f"--rdzv-conf last_call_timeout=1,{rendezvous.NO_EXPIRY}"
-    )
-    command = [*TORCHRUN, *torchrun.split(), "train.py"]
-
-    def await_training(machines):
-        line = f"trains on {' '.join(f'w{number}' for number in range(len(machines)))}."
-        wait_until(lambda: all(line in it.log.read_text() for it in machines), f"each {line}")
-
+    command = torchrun_on(f"{len(hosts)}:{len(hosts) + 1}", port := free_port())
     await_training(machines := [site.start(host, command=command) for host in hosts])
     rendezvous.expire_all(port)
     await_training([*machines, site.start("c", command=command)])
+
+
+# The thread looks as if the job had a member too many, until it has done so three times.
+OWN_PORT = """
+import os, threading, torch.distributed as dist, reshuffle.torch
+from reshuffle.torch import _newcomers, _rendezvous
+os.environ["MASTER_PORT"] = "12355"
+dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+join, entries, done = _rendezvous.Rendezvous.join_the_wait_list, [], threading.Event()
+def note(*args, **options):
+    entries.append(join(*args, **options))
+    len(entries) == 3 and done.set()
+    return 0
+_rendezvous.Rendezvous.join_the_wait_list, _newcomers.ASK_EVERY_S = note, 0.01
+os.environ["GROUP_WORLD_SIZE"] = "0"
+reshuffle.torch.Dataset(tail="pad", elastic=True)
+done.wait()
+print(f"has added {sum(entries)} entries", flush=True)
+"""
+
+
+def test_ranks_that_set_their_own_master_port_are_not_restarted(site, tmp_path):
+    (tmp_path / "train.py").write_text(OWN_PORT)
+    machine = site.start("a", command=torchrun_on("1:2", free_port()))
+    machine.await_line("has added")
+    assert "has added 0 entries" in machine.log.read_text()
+
+
+@pytest.mark.slow
+def test_a_replacement_is_taken_in_though_all_heartbeats_had_expired(site, tmp_path):
+    (tmp_path / "train.py").write_text(TRAINER)
+    command = torchrun_on("2:3", port := free_port())
+    together = rendezvous.start_together(tmp_path, 3)
+    machines = [
+        site.start(host, "--machine-rank", at, command=command, **together) for at, host in enumerate("abc")
+    ]
+    await_training(machines)
+    rendezvous.expire_all(port)
+    machines[2].cut_power()
+    site.start("d", "--machine-rank", 2, command=command).await_line("trains on")
 
 
 @pytest.mark.slow

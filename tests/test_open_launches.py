@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -12,6 +13,7 @@ from cluster import TORCHRUN, RigError, free_port
 from launches import train
 from open_bugs import bug_shows
 from test_job_identity import resume_with_no_manifest, write_later
+from test_launch_fence import await_saves, saver
 from test_named_launch import go_on
 
 pytestmark = pytest.mark.slow
@@ -104,3 +106,32 @@ def test_a_replacement_at_another_address_takes_over_a_standby_master(network, c
     )
     with bug_shows():
         assert "master" in new.nodes()
+
+
+@pytest.mark.usefixtures("corpus")
+@pytest.mark.parametrize("is_a_descendant", [pytest.param(True, marks=pytest.mark.root), False])
+def test_a_command_under_another_user_or_a_daemon_never_saves_after_its_successor(
+    site, etcd, tmp_path, request, is_a_descendant
+):
+    """The daemon works for as long as its client runs, as Docker's does."""
+    (tmp_path / "saves").touch()
+    loop = "while echo old; do sleep 0.05; done"
+    if is_a_descendant:
+        command = ["sh", "-c", f"exec setpriv --reuid 12345 sh -c '{loop}' >> saves"]
+    else:
+        command = ["sh", "-c", "touch asked; sleep 600"]
+        serve = f"until [ -e asked ]; do sleep 0.05; done; {loop} >> saves"
+        request.addfinalizer(subprocess.Popen(["sh", "-c", serve], cwd=tmp_path).kill)
+    flags, prefix = (
+        ("--job", "j", "--etcd", etcd.url),
+        ["setpriv", "--bounding-set", "-kill"] * is_a_descendant,
+    )
+    old = site.start("a", *flags, command=command, prefix=prefix)
+    await_saves(tmp_path, "old", 5)
+    for process in (old.nodes()["master"], old.process):
+        process.send_signal(signal.SIGSTOP)
+    site.new_port()
+    site.start("c", *flags, "--replace", command=saver("new"))
+    await_saves(tmp_path, "new", 20)
+    with bug_shows():
+        assert "new\nold" not in (tmp_path / "saves").read_text()

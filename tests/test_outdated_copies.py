@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import fcntl
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -87,6 +88,29 @@ def test_an_older_job_leaves_the_mirrors_of_a_later_one(job: Job) -> None:
     del job.objects["3.tar"]
     job.launch(*flags, hosts="a")
     await_deletion(job, later, kept=1)
+
+
+def test_a_running_job_keeps_its_last_copy_of_a_shard_until_it_has_ended(tmp_path: Path) -> None:
+    (corpus := tmp_path / "corpus").mkdir()
+    for name in "ab":
+        (corpus / f"{name}.jsonl").write_bytes(SHARD_OF["jsonl"](random_rows(ord(name), 0.4)))
+
+    def start(name: str) -> Cluster:
+        output_of(
+            "index", corpus, "--no-staging", *(manifest := ("--manifest", tmp_path / f"{name}.manifest"))
+        )
+        return Cluster(corpus, tmp_path / name, 1, "--staging", tmp_path / "staging", *manifest)
+
+    with ExitStack() as later:
+        with start("first") as first:
+            keys = sorted(first.epoch(0)["w0"].keys)
+            (corpus / "a.jsonl").unlink()
+            second = later.enter_context(start("second"))
+            for epoch in range(3):
+                second.epoch(epoch)
+            assert len(list(tmp_path.glob("staging/*/*.samples"))) == 2
+            assert sorted(first.epoch(1)["w0"].keys) == keys
+        wait_until(lambda: len(list(tmp_path.glob("staging/*/*.samples"))) == 1, "the former copy is gone")
 
 
 def files_with(folder: Path, data: bytes) -> list[Path]:

@@ -72,12 +72,13 @@ def test_an_error_does_not_quote_a_page(monkeypatch, page):
 )
 def test_a_partition_is_refused_though_its_tables_log_may_not_be_listed(monkeypatch, log):
     with partition_beside_an_unlisted(monkeypatch, log):
-        assert_refused(["index", "s3://bucket/t/day=1"], "s3://bucket/t/ is", "table")
+        for flags in [], ["--not-a-table"]:
+            assert_refused(["index", "s3://bucket/t/day=1", *flags], "s3://bucket/t/ is", "table")
 
 
 def test_a_partition_is_refused_though_its_tables_unlisted_log_has_random_names(monkeypatch):
-    with partition_beside_an_unlisted(monkeypatch, "metadata/00000-6f1c2b9e.metadata.json"), bug_shows():
-        assert run_reshuffle("index", "s3://bucket/t/day=1").returncode == 2
+    with partition_beside_an_unlisted(monkeypatch, "metadata/00000-6f1c2b9e.metadata.json"):
+        assert_refused(["index", "s3://bucket/t/day=1"], "table", "--not-a-table")
 
 
 @contextmanager
@@ -88,7 +89,7 @@ def partition_beside_an_unlisted(monkeypatch, log):
     pq.write_table(pa.table({"id": [1]}), file := io.BytesIO())
     objects = {"t/day=1/0.parquet": file.getvalue()}
     with bucket(monkeypatch, objects, interfere=deny):
-        assert indexed("s3://bucket/t/day=1")[0] == 1
+        assert indexed("s3://bucket/t/day=1", "--not-a-table")[0] == 1
         objects[f"t/{log}"] = b"{}"
         yield
 

@@ -28,7 +28,9 @@ use crate::{
     progress::ProgressMeter,
     sharing::Deal,
     source::{self, File, Patience, Source, Stamp, Storage},
-    staging::{Aside, LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, is_zeros, restore},
+    staging::{
+        Aside, LEAST_MIRRORED_BYTES, StagingFolder, download_mirror, is_zeros, readers::ReaderMark, restore,
+    },
 };
 
 /// For a disk, or a corpus that is generated. A few threads always pay, since some wait for reads.
@@ -55,6 +57,7 @@ pub struct FileCorpus {
     bad_copies: Mutex<FxHashSet<PathBuf>>,
     /// A source that waits out a store's outages, so that a mirror goes on from where it stopped.
     patient_source: OnceLock<Option<Box<dyn Source>>>,
+    _mark: Arc<ReaderMark>,
 }
 
 pub struct FileSample<'a> {
@@ -79,6 +82,7 @@ impl FileCorpus {
         deal: Deal,
         staging: &Path,
     ) -> Self {
+        let mark = ReaderMark::new(staging, &manifest);
         let (staging, open_files) = (StagingFolder::new(staging), OpenFiles::new());
         if source.remote().is_some() {
             staging.note_in_use();
@@ -96,6 +100,7 @@ impl FileCorpus {
             open_files,
             manifest,
             patient_source,
+            _mark: mark,
         }
     }
 

@@ -172,6 +172,11 @@ impl Keeper {
         self.pause.began_at()
     }
 
+    /// A process that the pause could not stop, since it is another user's.
+    pub fn unpaused(&self) -> Option<Pid> {
+        self.pause.out_of_reach
+    }
+
     /// Keeps torchrun's agent from running, and not its ranks. Returns whether it was running until now.
     pub fn hold_the_agent(&mut self) -> bool {
         let was_running = self.held_agent.is_none();

@@ -6,7 +6,10 @@ use std::{
 };
 
 use reshuffle_shell::uptime::{Uptime, uptime};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    io::Errno,
+    process::{Pid, Signal, kill_process},
+};
 
 use super::keeper::children_of;
 
@@ -21,11 +24,13 @@ pub struct Pause {
     told_at: Option<(Instant, Instant)>,
     /// Each after its parent.
     held: Vec<Pid>,
+    /// One that may not be signalled, and so runs on.
+    pub out_of_reach: Option<Pid>,
 }
 
 impl Pause {
     pub fn below(keeper: Pid) -> Self {
-        Self { keeper, deadline: None, told_at: None, held: Vec::new() }
+        Self { keeper, deadline: None, told_at: None, held: Vec::new(), out_of_reach: None }
     }
 
     pub fn began_at(&self) -> Option<Instant> {
@@ -52,16 +57,23 @@ impl Pause {
 
     fn hold(&mut self) {
         let (mut generation, mut agent) = (vec![self.keeper], None);
-        self.held.clear();
+        let earlier = std::mem::take(&mut self.held);
+        self.out_of_reach = None;
         while !generation.is_empty() {
             generation = children_of(generation).collect();
             // One of torchrun's agents saves nothing, and would lose its place for good if it missed its heartbeats.
             // Only the first is spared, since a rank that it has forked has the same command line.
             agent = agent.or_else(|| generation.iter().copied().find(|&process| is_an_agent(process)));
             for &process in generation.iter().filter(|&&process| Some(process) != agent) {
-                _ = kill_process(process, Signal::STOP);
+                if kill_process(process, Signal::STOP) == Err(Errno::PERM) {
+                    self.out_of_reach = Some(process);
+                }
                 self.held.push(process);
             }
+        }
+        // It is known for an agent only once it has a child.
+        if let Some(agent) = agent.filter(|it| earlier.contains(it)) {
+            _ = kill_process(agent, Signal::CONT);
         }
     }
 
@@ -111,7 +123,37 @@ fn python_program(line: &str) -> Option<&str> {
 
 #[cfg(test)]
 mod tests {
-    use super::python_program;
+    use std::{
+        io::{BufRead, BufReader},
+        process::{Command, Stdio},
+    };
+
+    use super::*;
+
+    #[test]
+    fn an_agent_that_was_stopped_just_before_it_had_a_child_is_woken() {
+        // It stops itself, as a pause would have between its look and the agent's fork.
+        let agent = "sleep 60 & echo $$; kill -STOP $$; : /torchrun";
+        let mut keeper = Command::new("bash");
+        keeper.args(["-c", r#"(exec -a python bash -c "$0"); :"#, agent]).stdout(Stdio::piped());
+        let mut keeper = keeper.spawn().unwrap();
+        let mut lines = BufReader::new(keeper.stdout.take().unwrap()).lines();
+        let agent = Pid::from_raw(lines.next().unwrap().unwrap().parse().unwrap()).unwrap();
+        let status = || fs::read_to_string(format!("/proc/{}/status", agent.as_raw_pid()));
+        let is_stopped = || status().is_ok_and(|it| it.contains("(stopped)"));
+        while !is_stopped() {
+            std::thread::yield_now();
+        }
+        let mut pause = Pause { held: vec![agent], ..Pause::below(Pid::from_child(&keeper)) };
+        pause.hold();
+        let is_left_stopped = is_stopped();
+        pause.kill();
+        if is_left_stopped {
+            _ = kill_process(agent, Signal::KILL);
+        }
+        keeper.wait().unwrap();
+        assert!(!is_left_stopped);
+    }
 
     #[test]
     fn only_the_program_that_python_runs_names_a_launcher() {

@@ -484,9 +484,14 @@ impl<'a> Session<'a> {
             keeper.permit_until(fence.valid_until());
         }
         match (was_paused, keeper.paused_at()) {
-            (false, Some(_)) if permit != Permit::Revoked => logging::warning(
-                "the command is paused until a master or etcd answers, since a later launch may have begun",
-            ),
+            (false, Some(_)) if permit != Permit::Revoked => logging::warning(&match keeper.unpaused() {
+                None => "the command is paused until a master or etcd answers, since a later launch may have begun".into(),
+                Some(process) => format!(
+                    "cannot pause process {} of the command, which is another user's, though a later launch may have \
+                     begun; stop it, or start `reshuffle run` as that user",
+                    process.as_raw_pid()
+                ),
+            }),
             (true, None) => logging::notice("no later launch has begun, and the command goes on"),
             _ => {}
         }

@@ -11,6 +11,6 @@
 **Left at first.** Keys that may neither list nor read above the corpus get the same denials whether a table is there or not, so a refusal would stop every plain corpus under such keys.
 Such keys [now need `--not-a-table`](../../denials-in-checks.md).
 
-**Still open.** An Iceberg catalogue gives its files random names, which cannot be asked for. So keys that may read above the corpus, and not list, find no log. `test_a_partition_is_refused_though_its_tables_unlisted_log_has_random_names` is expected to fail.
+**Left next.** An Iceberg catalogue gives its files random names, which cannot be asked for. So keys that might read above the corpus, and not list, found no log. A denied listing of a log's folder now needs `--not-a-table` too, in a store or on a disk. A server that answers it with anything but a denial goes on as before, and so does a job that has begun.
 
-**Test.** `test_a_partition_is_refused_though_its_tables_log_may_not_be_listed` in `tests/test_store_answers.py`.
+**Test.** `test_a_partition_is_refused_though_its_tables_log_may_not_be_listed` and `test_a_partition_is_refused_though_its_tables_unlisted_log_has_random_names` in `tests/test_store_answers.py`.

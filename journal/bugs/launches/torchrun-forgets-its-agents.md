@@ -20,7 +20,7 @@ assertions and time limits are as they were. When a test of the examples fails, 
 
 **Under `run` it was worse.** Bare torchrun trains on without the newcomer. `run` makes it a member before torchrun has taken it in, so the ranks waited for it from their next epoch.
 
-**Fix of that.** Each machine's first rank has a thread that asks its worker every 5 s whether the job has more members than the process group has machines. Only then does it read torchrun's state.
+**Fix of that.** Each machine's first rank has a thread that asks its worker every 5 s whether the job has more members than the process group has machines, and looks whether a machine has ended. Only then does it read torchrun's state.
 If that has a round which is not the rank's own, the rank's agent was forgotten, since an agent leaves its round only after it has ended its ranks. The thread then puts an entry on the wait list for 3 s.
 All agents watch that list, forgotten or not, so they restart their ranks and join the newcomer, and no restart is counted.
 
@@ -29,7 +29,8 @@ All agents watch that list, forgotten or not, so they restart their ranks and jo
 | Make a machine a member only once trainers name it | Not built. The others would train on, but the newcomer would never be taken in. After its `join_timeout` it would close the rendezvous, and the next restart would end the job. |
 | Look only while ranks wait in `set_epoch` | Not built. An epoch can outlast that `join_timeout`, of 10 minutes. |
 | Ask whenever a member has no ranks | Not built. Ranks would restart over and over while the newcomer imports PyTorch. |
-| Look only for a round that is incomplete | With a `MIN` of 1 the newcomer completes its round alone. So the rank also compares the round's `MASTER_PORT` with its own. |
+| Look only for a round that is incomplete | With a `MIN` of 1 the newcomer completes its round alone. So the rank also compares the round's number with the first that it saw. |
+| Compare the round's `MASTER_PORT` with the rank's | Built, and [it restarted sound ranks](ranks-with-their-own-port-restarted-for-ever.md). |
 | Give the entry the newcomer's heartbeat, as after a loss | Written first. Ranks restart for as long as the entry lasts, which is five minutes under the `keep_alive_max_attempt` that the guide advised. |
 
 The entry that ranks add after a loss had the same flaw: it took the oldest heartbeat, which after a suspension has expired. It now lasts at least 3 s. That case was only read, and not run.

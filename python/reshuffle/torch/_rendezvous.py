@@ -43,27 +43,38 @@ class Rendezvous:
         global _asked_at
         if os.environ.get("LOCAL_RANK") == "0" and time.monotonic() >= _asked_at + ASK_EVERY_S:
             with suppress(Exception):
-                self.join_the_wait_list(only_if_forgotten=False)
+                self.join_the_wait_list()
             _asked_at = time.monotonic()
 
-    def join_the_wait_list(self, *, only_if_forgotten: bool) -> bool:
-        """Returns whether it has added an entry.
+    def present_round(self) -> int | None:
+        """This rank's own or a later one. None if the store does not say."""
+        with suppress(Exception):
+            return int(pickle.loads(self._backend().get_state()[0]).round)
+        return None
 
-        Args:
-            only_if_forgotten: Only if other agents have begun a round without this rank's.
-        """
+    def _backend(self) -> Any:
         from torch._C._distributed_c10d import TCPStore
         from torch.distributed.elastic.rendezvous.c10d_rendezvous_backend import C10dRendezvousBackend
 
         store = TCPStore(self.host, self.port, timeout=timedelta(seconds=ASK_EVERY_S))
-        backend = C10dRendezvousBackend(store, os.environ["TORCHELASTIC_RUN_ID"])
+        return C10dRendezvousBackend(store, os.environ["TORCHELASTIC_RUN_ID"])
+
+    def join_the_wait_list(self, *, if_later_than: float | None = None) -> bool:
+        """Returns whether it has added an entry.
+
+        Args:
+            if_later_than: Only if other agents are in a round after this one, or in one that is still open.
+                Neither is this rank's, and an agent leaves its own only after it has ended its ranks.
+        """
+        backend = self._backend()
         if (found := backend.get_state()) is None:
             return False
         # This machine's torchrun unpickles the same bytes every second.
         state, token = pickle.loads(found[0]), found[1]
-        if not state.participants or not (
-            _is_a_later_round(state, store) if only_if_forgotten else state.complete
-        ):
+        is_due = (
+            state.complete if if_later_than is None else not state.complete or state.round > if_later_than
+        )
+        if not (state.participants and is_due):
             return False
         oldest, heartbeat = min(state.last_heartbeats.items(), key=lambda it: it[1])
         # Earlier releases of PyTorch keep these times with no zone.
@@ -75,14 +86,6 @@ class Rendezvous:
         state.wait_list.add(nobody)
         # The ranks restart for as long as the entry lasts. With the oldest heartbeat, it does not outlast a
         # lost machine that is still listed, which the next round waits for anyway.
-        state.last_heartbeats[nobody] = brief if only_if_forgotten else max(heartbeat, brief)
+        state.last_heartbeats[nobody] = max(heartbeat, brief) if if_later_than is None else brief
         answer = backend.set_state(pickle.dumps(state), token)
         return bool(answer and answer[2])
-
-
-def _is_a_later_round(state: Any, store: Any) -> bool:
-    """Whether the round is not this rank's. An agent leaves its own only after it has ended its ranks."""
-    if not state.complete:
-        return True
-    key = f"torch.rendezvous.{os.environ['TORCHELASTIC_RUN_ID']}.{state.round}/MASTER_PORT"
-    return bool(store.check([key]) and store.get(key).decode() != os.environ["MASTER_PORT"])

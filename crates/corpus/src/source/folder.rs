@@ -236,10 +236,8 @@ impl Source for Folder {
                     Ok(entries) => entries.flatten().map(|entry| entry.file_name()).collect(),
                     Err(error) if error.is_transient() => return Err(error),
                     Err(error) => {
-                        // A folder that may be entered shows whether it has the usual names.
-                        if Doubt::of_a_denial(&error).is_some()
-                            && path.join(usual_names[0]).try_exists().is_err()
-                        {
+                        // A catalogue gives a log's files random names, so the usual ones prove only a table.
+                        if Doubt::of_a_denial(&error).is_some() {
                             denial = Some(error);
                         }
                         usual_names.iter().filter(|name| path.join(name).exists()).map(Into::into).collect()

@@ -18,7 +18,7 @@ use rustix::fs::{Advice, fadvise};
 use super::{
     StagingFolder,
     contents::Reading,
-    folder::{as_a_stripe, entries, is_unfinished, open_erasure_lock},
+    folder::{all_entries, as_a_stripe, is_unfinished, open_erasure_lock},
     other_copies::{OtherCopies, Version, version_of},
     users,
 };
@@ -100,7 +100,14 @@ impl Erasure {
         }
         let places = self.other_copies.find_new(on_progress);
         self.add_places(places);
-        for folder in roots.iter().flat_map(|root| entries(root)) {
+        let mut folders = Vec::new();
+        for root in roots {
+            match all_entries(root) {
+                Ok(found) => folders.extend(found),
+                Err(cause) => errors.push(CorpusError::reading(root, cause)),
+            }
+        }
+        for folder in folders {
             if folder.is_dir()
                 && refuse_planted(&folder).is_ok()
                 && !belongs_to_another_user(&folder)
@@ -132,7 +139,7 @@ impl Erasure {
         }
         let is_settled = changed_at.elapsed().is_ok_and(|it| it >= TIMES_SETTLE_IN);
         let (mut is_locked, mut has_unfinished) = (false, false);
-        for path in entries(folder) {
+        for path in all_entries(folder)? {
             on_progress();
             let found =
                 self.other_copies.find_listed(&path, on_progress).map(|places| self.add_places(places));
@@ -168,7 +175,7 @@ impl Erasure {
             errors.extend(unless_gone(outcome).err().map(CorpusError::writing(&path)));
         }
         // Nothing shows where the samples lie in these, and they can be staged again.
-        let unknown = if self.has_rows { self.other_copies.unknown_in(folder) } else { Vec::new() };
+        let unknown = if self.has_rows { self.other_copies.unknown_in(folder)? } else { Vec::new() };
         let are_kept = !unknown.is_empty() && users::may_be_in_use(folder);
         for path in unknown.iter().filter(|_| !are_kept) {
             errors.extend(unless_gone(fs::remove_file(path)).err().map(CorpusError::writing(path)));

@@ -14,7 +14,7 @@ use reshuffle_folder::{
 use rustc_hash::FxHashSet;
 
 use super::{
-    contents,
+    contents, readers,
     room::{self, MirrorRoom, free_bytes},
     shortage, users,
 };
@@ -97,6 +97,7 @@ impl StagingFolder {
     /// Keeps its mirrors from being replaced by another job's.
     pub fn note_in_use(&self) {
         users::note_in_use(&self.path);
+        readers::show_marks_in(&self.path);
         shortage::note_root(self.root());
     }
 
@@ -298,6 +299,15 @@ pub(super) fn as_a_stripe(path: &Path) -> Option<(PathBuf, Range<u64>)> {
 
 pub(super) fn entries(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+/// For those to whom a failed listing must not look empty. A folder that is missing, or closed to this user, has no copy of ours.
+pub(super) fn all_entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    use ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    match fs::read_dir(folder) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => Ok(Vec::new()),
+        listing => listing?.map(|entry| Ok(entry?.path())).collect(),
+    }
 }
 
 pub(super) fn root_of(folder: &Path) -> &Path {

@@ -11,6 +11,7 @@ mod folder;
 mod mirror;
 mod other_copies;
 mod outdated;
+pub(crate) mod readers;
 mod restore;
 mod room;
 mod shortage;

@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     StagingFolder,
     contents::{self, Mark, Reading, mark_of},
-    folder::{COPY_EXTENSION, MIRROR_EXTENSION, as_a_stripe, entries},
+    folder::{COPY_EXTENSION, MIRROR_EXTENSION, all_entries, as_a_stripe, entries},
 };
 use crate::{
     Manifest,
@@ -115,7 +115,7 @@ impl OtherCopies {
     }
 
     /// The staged copies in this folder whose samples neither a list nor a manifest tells.
-    pub fn unknown_in(&self, folder: &Path) -> Vec<PathBuf> {
+    pub fn unknown_in(&self, folder: &Path) -> io::Result<Vec<PathBuf>> {
         // A list is there before its copy, so it is looked for afterwards.
         let is_a_copy = |path: &PathBuf| {
             let stem = path.file_stem().unwrap_or_default().as_encoded_bytes();
@@ -123,12 +123,14 @@ impl OtherCopies {
                 && stem.len() == 32
                 && stem.iter().all(u8::is_ascii_hexdigit)
         };
-        let mut copies = Vec::from_iter(entries(folder).filter(is_a_copy));
-        let listed = FxHashSet::from_iter(entries(folder).filter_map(|it| Some(contents::subjects(&it)?.0)));
+        let mut copies = Vec::from_iter(all_entries(folder)?.into_iter().filter(is_a_copy));
+        let listed = FxHashSet::from_iter(
+            all_entries(folder)?.iter().filter_map(|it| Some(contents::subjects(it)?.0)),
+        );
         copies.retain(|it| {
             !listed.contains(it) && !self.described.contains(it.file_name().unwrap_or_default())
         });
-        copies
+        Ok(copies)
     }
 
     /// Searches each manifest once.

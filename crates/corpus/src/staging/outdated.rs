@@ -17,6 +17,7 @@ use super::{
     StagingFolder, contents,
     erasure::unless_gone,
     folder::{COPY_EXTENSION, as_a_stripe, entries},
+    readers::is_read_under_another,
     room::{is_mirror, is_ours},
 };
 use crate::{
@@ -29,6 +30,7 @@ use crate::{
 };
 
 const LIST_AGAIN_AFTER: Duration = Duration::from_secs(30);
+const LOOK_FOR_READERS_EVERY: Duration = Duration::from_secs(5);
 
 /// Copies, each with the lists of its [contents].
 #[derive(Default)]
@@ -71,7 +73,8 @@ impl Copies {
 }
 
 /// Deletes the copies in `folder` that are neither the manifest's, nor of a file that the corpus has now. It lists the corpus
-/// only if the manifest leaves any in question, and waits for as long as that is away. It takes no lock.
+/// only if the manifest leaves any in question, and waits for as long as that is away, or the folder is read under another
+/// manifest. It takes no lock.
 pub fn delete_outdated_copies(location: &Location, manifest: &Manifest, folder: &Path) {
     let manifest = manifest.whole();
     if let Location::Mixture(sources) = location {
@@ -101,6 +104,10 @@ fn try_to_delete(location: &Location, manifest: &Manifest, path: &Path) -> Resul
     }
     if copies.is_empty() {
         return Ok(());
+    }
+    // These may be the last copies of a running job's files, or a later job's that this machine may not list.
+    while is_read_under_another(path, manifest) {
+        thread::sleep(LOOK_FOR_READERS_EVERY);
     }
     let copies = Mutex::new(copies);
     let list = || match source::connect(location, Patience::Reports)? {

@@ -353,6 +353,7 @@ impl Objects {
     }
 
     /// The log that lies in `folder`, which ends in a slash. If that may not be listed, its `usual_names` are asked for.
+    /// The denial stands if they are missing, since a catalogue gives a log's files random names.
     async fn log_in(&self, folder: &str, usual_names: &[&str]) -> Result<Option<Sidecar>, CorpusError> {
         let first_log = async || {
             let mut options = PaginatedListOptions { delimiter: Some("/".into()), ..Default::default() };
@@ -378,12 +379,11 @@ impl Objects {
         let about = |failure: Failure| {
             failure.about(printable(format!("{}{folder}", self.url).as_bytes()), self.store)
         };
-        match self.retrier.ask(first_log).await.map_err(about) {
-            Err(error) if !error.is_transient() => {}
+        let mut denial = match self.retrier.ask(first_log).await.map_err(about) {
+            Err(error) if !error.is_transient() => Some(error).filter(CorpusError::is_denied),
             found => return found,
-        }
+        };
         let bucket = Self { root: String::new(), ..self.clone() };
-        let mut denial = None;
         for path in usual_names.iter().map(|name| format!("{folder}{name}")) {
             match bucket.look_for(path.as_bytes()).await {
                 Ok(Some(_)) => return Ok(Sidecar::of(path.as_bytes()).map(|(log, _)| log)),

@@ -1,0 +1,9 @@
+# A pause forgot an agent that it had stopped
+
+**Found by** a tester's reading. It was not seen in a launch.
+
+**Cause.** Torchrun's agent is spared once it has a child. If it forks between that look and the signal, it is stopped. The next pass, a second later, spares it and forgets it, so that nothing wakes it.
+
+**Fix.** A pass that spares a process which the last one had stopped wakes it.
+
+**Test.** `an_agent_that_was_stopped_just_before_it_had_a_child_is_woken`, in `crates/launch/src/pause.rs`, sets that state up.
