@@ -72,15 +72,12 @@ def test_ranks_that_set_their_own_master_port_are_not_restarted(site, tmp_path):
 @pytest.mark.slow
 def test_a_replacement_is_taken_in_though_all_heartbeats_had_expired(site, tmp_path):
     (tmp_path / "train.py").write_text(TRAINER)
-    command = torchrun_on("2:3", port := free_port())
-    together = rendezvous.start_together(tmp_path, 3)
-    machines = [
-        site.start(host, "--machine-rank", at, command=command, **together) for at, host in enumerate("abc")
-    ]
+    command = torchrun_on("3:4", port := free_port())
+    machines = [site.start(host, "--machine-rank", at, command=command) for at, host in enumerate("abc")]
     await_training(machines)
     rendezvous.expire_all(port)
     machines[2].cut_power()
-    site.start("d", "--machine-rank", 2, command=command).await_line("trains on")
+    site.start("d", "--machine-rank", 2, command=command).await_line("trains on w0 w1 w2.")
 
 
 @pytest.mark.slow

@@ -500,6 +500,10 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Starting over read the settings' pipe again](launches/starting-over-read-a-pipe-again.md)
 - [The removal of a broken machine was recorded as an operator's](launches/a-broken-machines-removal-was-an-operators.md)
 - [A full disk hid a lost machine from waiting ranks](launches/a-full-disk-hid-a-lost-machine.md)
+- [A launch deleted a running job's copies](launches/a-launch-deleted-a-running-jobs-copies.md)
+- [A pause forgot an agent that it had stopped](launches/a-pause-forgot-a-stopped-agent.md)
+- [`run` claimed a pause that had failed](launches/a-pause-that-failed-was-claimed.md)
+- [Ranks with their own `MASTER_PORT` were restarted for ever](launches/ranks-with-their-own-port-restarted-for-ever.md)
 - [With etcd, a launch that was cut off overwrote its successor's checkpoint](launches/a-cut-off-launch-overwrote-checkpoints.md)
 - [`--replace` and a first `--job` passed over the job's folder](launches/a-folder-in-use-was-passed-over.md)
 - [A machine that came late deleted its named job](launches/a-late-machine-deleted-its-job.md)
@@ -715,6 +719,7 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [Dropped samples stayed in blocks that a data file had given back](security/dropped-samples-in-a-cut-tail.md)
 - [Dropped samples stayed in staging folders](security/dropped-samples-stayed-staged.md)
 - [A former sender kept taken-down samples](security/a-former-sender-kept-taken-down-samples.md)
+- [A failed listing passed for an erasure](security/a-failed-listing-passed-for-an-erasure.md)
 - [Hellos filled the master's memory](security/hellos-filled-the-masters-memory.md)
 - [Figures used up a master's room](security/figures-filled-the-masters-disk.md)
 - [A sender at localhost listened everywhere](security/localhost-listened-everywhere.md)
