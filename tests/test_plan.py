@@ -423,9 +423,9 @@ def test_plan_holds_under_the_grid_on_small_disks_for_many_samples():
     assert_plan_holds_for("--workers 8 --readers 16 --samples 104000 --sample-size 500 --disk 8125000")
 
 
-def assert_costs_alike_for_each_sample(job, followed, more):
+def assert_costs_alike_for_each_sample(job, followed, more, epochs=4):
     """`job` gives the flags for so many samples. With `followed` of them, `plan` follows disks in full."""
-    small, large = (ask(f"plan {job(it)} --epochs 4")["link_bytes"] / it for it in (followed, more))
+    small, large = (ask(f"plan {job(it)} --epochs {epochs}")["link_bytes"] / it for it in (followed, more))
     with bug_shows():
         assert large == pytest.approx(small, rel=0.02)
 
@@ -448,16 +448,71 @@ def test_plan_holds_under_the_grid_on_small_disks_for_many_workers():
     )
 
 
+@pytest.mark.parametrize(("workers", "readers"), [(100, 100), (100, 110)])
+def test_a_few_disks_stand_for_those_of_many_workers(workers, readers):
+    job = f"--workers {workers} --readers {readers} --sample-size 500"
+    slice_bytes = 500 * -(-readers // workers) / readers
+    assert_costs_alike_for_each_sample(
+        lambda samples: f"{job} --samples {samples} --disk {samples * slice_bytes * 1.25:.0f}",
+        100_000,
+        104_000,
+        epochs=10,
+    )
+
+
+def test_plan_holds_under_the_grid_on_small_disks_for_many_rounds():
+    """Disks are followed through the rounds of four epochs, but not of forty."""
+    job = "--workers 4 --readers 4 --rounds 8 --repeat a=1.5 --source a=synthetic:samples=2000,size=2000"
+    followed, summed = (ask(f"plan {job} --disk 2MB --epochs {epochs}") for epochs in (4, 40))
+    assert followed["workers_followed"] == 4
+    with bug_shows():
+        assert summed["link_bytes"] == pytest.approx(followed["link_bytes"], rel=0.02)
+
+
+@pytest.mark.parametrize(
+    "flags", ["--repeat a=1.5", "--repeat a=0.5 --source b=synthetic:samples=400,size=5000,seed=1"]
+)
+def test_plan_holds_for_an_uncoded_mixture(flags):
+    source = "--source a=synthetic:samples=400,size=5000"
+    job = f"--workers 3 --readers 6 --scheme uncoded --transport relay --spare 0.25 {source} {flags}"
+    # A source that is read in half is whole only after two epochs.
+    later = ask(f"bench {job} --epochs {6 if '0.5' in flags else 5}")["epochs"][-4:]
+    sent = sum(epoch["payload_bytes"] - epoch["fetch_bytes"] for epoch in later) / 4
+    assert ask(f"plan {job} --epochs 4")["payload_bytes"] == pytest.approx(sent, rel=0.02)
+
+
+def test_plan_holds_for_readers_whose_disks_just_hold_an_uneven_corpus():
+    source = "--source a=synthetic:samples=6000,size=3000,sigma=0.5"
+    assert_plan_holds_for(f"--workers 3 --readers 6 --scheme uncoded --transport relay {source}")
+
+
+def test_plan_counts_the_masters_orders_for_each_round():
+    """Disks that hold the whole corpus are sent nothing else. A busy machine only adds orders."""
+    job = "--workers 3 --readers 3 --samples 300 --sample-size 1000 --transport relay --disk 1MB --rounds 8"
+    _, *later = ask(f"bench {job} --epochs 9")["epochs"]
+    least = min(epoch["link_bytes"] for epoch in later)
+    assert least / 2 < ask(f"plan {job}")["link_bytes"] < least * 2
+
+
 def test_plan_holds_for_an_uncoded_repeat_in_rounds():
     job = "--workers 4 --readers 8 --scheme uncoded --rounds 2 --spare 0.25 --repeat a=3"
     assert_plan_holds_for(f"{job} --source a=synthetic:samples=400,size=5000 --disk 1800kB")
 
 
+SHORT_ROUNDS = (
+    "--workers 8 --readers 8 --transport multicast --repeat a=2 "
+    "--source a=synthetic:samples=30,size=6000,seed=97,sigma=0.7"
+)
+
+
+@pytest.mark.slow
 def test_plan_holds_for_short_rounds_under_multicast():
-    assert_plan_holds_for(
-        "--workers 8 --readers 8 --rounds 4 --transport multicast --repeat a=2 "
-        "--source a=synthetic:samples=30,size=6000,seed=97,sigma=0.7"
-    )
+    """It needs a quiet machine: 2% is 250 bytes for each worker, which a few more messages would take."""
+    assert_plan_holds_for(f"{SHORT_ROUNDS} --rounds 4")
+
+
+def test_plan_holds_for_rounds_of_less_than_a_sample_for_each_worker():
+    assert_plan_holds_for(f"{SHORT_ROUNDS} --rounds 16")
 
 
 @pytest.mark.parametrize("flags", ["a=1.2 --spare 0.1", "a=1.5 --spare 0", "a=1.5 --disk 5MB"])
