@@ -71,6 +71,8 @@ A developer who had written none of them read every line that the last fixes rem
 | The two removed tests of a copy under fewer columns, and of a rewritten shard's mirror | As strict. The first is a case of its neighbour, with no second `index`. The second is in `test_outdated_copies.py`, where it waits for the deletion, and counts the copies that stay. |
 | The unit test of trickling bodies, in `requests.rs` | As strict. A watch is a quarter as long, and each case has the same bytes in the same time. Two cases are new. No case has a process that holds back. |
 | `test_the_package_has_one_polling_loop` | One more file is allowed, whose thread nobody waits for. |
+| `test_no_manifest_is_lost_on_an_ordinary_store` | As strict. It demands the former manifest's bytes under a suffix, and no other such file but the new one's. |
+| `test_plan_holds_for_short_rounds_under_multicast` | **Looser in CI.** It is unchanged, but slow now, since it needs a quiet machine. CI holds the same job to the same 2% with 16 rounds in place of 4. |
 | The README's known issues | As strict, for the folded list. The summary above it names no tests. |
 
 ## Tests that joined CI

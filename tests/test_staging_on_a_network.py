@@ -1,5 +1,6 @@
 """Copies in a staging folder whose locks no other machine sees, as on NFS."""
 
+import os
 import subprocess
 import sys
 import threading
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE_S, wait_until
+from cluster import PATIENCE_S, Cluster, output_of, wait_until
 from test_shares import small_disk  # noqa: F401
 from test_store_passes import HOSTS, MEGABYTES, is_from, job  # noqa: F401
 
@@ -86,3 +87,30 @@ def test_a_sender_that_withdraws_leaves_the_copies_in_a_folder_that_others_use(r
     left = "which others use too"
     wait_until(lambda: left in machines[2].log.read_text() or before - copies(share), "it has withdrawn")
     assert before <= copies(share)
+
+
+def test_a_former_shards_copy_stays_while_another_machine_reads_under_another_manifest(share, tmp_path):
+    """That machine shows only by its lease."""
+    (corpus := tmp_path / "rows").mkdir()
+    for name in "ab":
+        (corpus / f"{name}.jsonl").write_text(f'{{"name": "{name}"}}\n' * 9)
+    with Cluster(corpus, tmp_path / "first", 1, "--staging", share) as first:
+        first.epoch(0)
+    lease, has_ended = min(copies(share)).with_name(f"{0:024}.reader"), threading.Event()
+
+    def renew():
+        while not has_ended.wait(0.1):
+            lease.write_bytes(os.urandom(8))
+        lease.unlink()
+
+    lease.touch()
+    (corpus / "a.jsonl").unlink()
+    output_of("index", corpus, "--no-staging", *(manifest := ("--manifest", tmp_path / "manifest")))
+    threading.Thread(target=renew, daemon=True).start()
+    with Cluster(corpus, tmp_path / "second", 1, "--staging", share, *manifest) as second:
+        for epoch in range(3):
+            second.epoch(epoch)
+        left = len(copies(share))
+        has_ended.set()
+        assert left == 2
+        wait_until(lambda: len(copies(share)) == 1, "the former copy is gone")

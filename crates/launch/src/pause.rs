@@ -118,7 +118,14 @@ fn is_an_agent(process: Pid) -> bool {
 fn python_program(line: &str) -> Option<&str> {
     let mut names = line.split('\0').filter_map(|word| word.rsplit('/').next());
     names.next().filter(|name| name.starts_with("python"))?;
-    names.find(|word| !word.starts_with('-'))
+    loop {
+        match names.next()? {
+            "-W" | "-X" | "--check-hash-based-pycs" => _ = names.next(),
+            word if word.len() > 2 && word.starts_with("-m") => return Some(&word[2..]),
+            word if !word.starts_with('-') => return Some(word),
+            _ => {}
+        }
+    }
 }
 
 #[cfg(test)]
@@ -161,6 +168,7 @@ mod tests {
             ("/venv/bin/python3.11 /venv/bin/torchrun train.py", Some("torchrun")),
             ("python -u -m torch.distributed.run --standalone train.py", Some("torch.distributed.run")),
             ("python train.py --launcher torchrun", Some("train.py")),
+            ("python -W ignore -X dev -mtorch.distributed.run train.py", Some("torch.distributed.run")),
             ("timeout 9 torchrun train.py", None),
             ("sh torchrun", None),
             ("", None),

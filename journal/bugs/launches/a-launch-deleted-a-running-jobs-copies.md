@@ -17,4 +17,4 @@
 
 **Not covered.** A sender of 0.5.0 makes no mark, and a sender that is restarting has none for a moment.
 
-**Test.** `test_a_running_job_keeps_its_last_copy_of_a_shard_until_it_has_ended`.
+**Test.** `test_a_running_job_keeps_its_last_copy_of_a_shard_until_it_has_ended`, and `test_a_former_shards_copy_stays_while_another_machine_reads_under_another_manifest` for a lease.

@@ -45,14 +45,14 @@ impl ReaderMark {
     fn show(&self) {
         let Some(Ok(file)) = self.folder.is_dir().then(|| fs::File::open(&self.folder)) else { return };
         self.shown.get_or_init(|| {
-            lock_call(&file, libc::F_OFD_SETLK, libc::F_RDLCK, self.number, 1);
+            let is_locked = lock_call(&file, libc::F_OFD_SETLK, libc::F_RDLCK, self.number, 1).is_some();
             let take_a_lease = || {
                 let lapsed = leases(&self.folder).filter(|it| has_lain_unchanged(&it.0));
                 lapsed.for_each(|it| _ = fs::remove_file(it.0));
                 let name = format!("{:08x}{:016x}.{LEASE_EXTENSION}", self.number, unique_number());
                 Lease::take_new(&self.folder.join(name)).ok()
             };
-            let lease = (!is_on_a_local_disk(&file)).then(take_a_lease).flatten();
+            let lease = (!is_locked || !is_on_a_local_disk(&file)).then(take_a_lease).flatten();
             (file, lease)
         });
     }
