@@ -254,8 +254,6 @@ def _contents(item: Any, depth: int = _DEPTH) -> object:
     with suppress(TypeError, ValueError, BufferError):
         view = memoryview(item)
         return view.readonly or zlib.crc32(view if view.c_contiguous else view.tobytes())
-    with suppress(TypeError):
-        return depth and _contents(vars(item), depth)
     return False
 
 
