@@ -1,5 +1,6 @@
 """`mark.keys` names the samples in a batch, behind any stages."""
 
+import io
 import pickle
 import shutil
 from itertools import islice
@@ -7,6 +8,7 @@ from itertools import islice
 import numpy as np
 import pytest
 import torch
+from PIL import Image
 from torch.utils.data import DataLoader
 
 import reshuffle
@@ -108,3 +110,15 @@ def test_a_stage_may_merge_into_its_last_item_in_place(up, kind):
     stream = open_stream(up(1).socket("w0"), mix_up, transform=lambda key, _: kind([int(key[:-4]), -1]))
     for item, mark in islice(stream.marked(), 20):
         assert mark.keys == [f"{int(it)}.doc" for it in values(item)][::-1]
+
+
+def test_a_filter_that_decodes_an_image_adds_no_rejected_sample_to_its_keys(up):
+    def open_image(key, _):
+        Image.new("L", (1, 1), int(key[:-4]) % 2).save(file := io.BytesIO(), "PNG")
+        return Image.open(file)
+
+    def drop_black(pairs):
+        return ((image, mark) for image, mark in pairs if image.getextrema()[1])
+
+    stream = open_stream(up(1).socket("w0"), drop_black, transform=open_image)
+    assert [[int(it[:-4]) % 2 for it in mark.keys] for _, mark in islice(stream.marked(), 20)] == [[1]] * 20

@@ -317,6 +317,21 @@ def test_persistent_processes_follow_the_ranks_that_their_dataset_learns_later(u
     run_group(tmp_path, partial(start_processes_before_the_group, tmp_path, keys, method), [socket] * 2)
 
 
+def give_copies_other_ranks(_rank, socket):
+    split = ValidationDataset(socket, transform=key_of)
+    loader = ValidationLoader(DataLoader(split, 4, persistent_workers=True, **FORK))
+    batches = list(loader)
+    for make_copy in copy.deepcopy, lambda it: pickle.loads(pickle.dumps(it)), copy.copy:
+        whole = ValidationLoader(DataLoader(make_copy(split), 4), dp_rank=0)
+        assert len(list(chain(*whole))) == 24
+        assert list(loader) == batches, make_copy
+
+
+def test_persistent_processes_do_not_follow_the_ranks_of_their_datasets_copy(up, corpus, tmp_path):
+    write_split(tmp_path / "corpus", 24)
+    run_group(tmp_path, give_copies_other_ranks, [up(1, "--validation", "val").socket("w0")] * 2)
+
+
 def swap_the_dp_ranks_in_a_restart(folder, read, rank, socket):
     """The store outlasts the group, as torchrun's does."""
     store = dist.FileStore(str(folder / "store"), 2)

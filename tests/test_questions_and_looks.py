@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import pytest
 import torch.distributed as dist
+from torch.utils.data import DataLoader
 
 import reshuffle
 from cluster import run_group
@@ -140,16 +141,40 @@ def test_a_look_through_a_whole_resumed_pass_of_marks_skips_no_batch(socket):
             assert trained[:101] == ORDER[:101]
 
 
-def test_a_look_at_an_earlier_epoch_keeps_a_datasets_loaded_state(socket):
+def load_and_read_another_epoch(socket, read):
     (saving := Places(socket)).set_epoch(1)
     state = saving.state_dict(consumed=len(list(islice(saving, 40))))
     (dataset := Places(socket)).load_state_dict(state)
-    with suppress(reshuffle.PositionUnknown):
-        dataset.set_epoch(0)
-        dataset[0]
-        dataset.set_epoch(1)
-        with bug_shows():
-            assert len(dataset) == 101 - 40
+    dataset.set_epoch(0)
+    read(dataset)
+    return dataset, state
+
+
+@pytest.mark.parametrize("look", [len, lambda it: it[0], lambda it: next(iter(DataLoader(it, 32)))])
+@pytest.mark.parametrize("resumes", [True, False])
+def test_a_look_at_an_earlier_epoch_does_not_drop_a_datasets_loaded_state_in_silence(socket, look, resumes):
+    dataset, state = load_and_read_another_epoch(socket, look)
+    for _ in range(2):
+        with pytest.raises(reshuffle.PositionUnknown, match="load it again"):
+            dataset.set_epoch(1)
+    dataset.load_state_dict(state if resumes else {})
+    dataset.set_epoch(1)
+    assert len(dataset) == 101 - 40 * resumes
+
+
+@pytest.mark.parametrize(
+    "train",
+    [
+        list,
+        lambda it: list(DataLoader(it, 64)),
+        lambda it: list(islice(DataLoader(it, 2), 4)),
+        lambda it: list(DataLoader(it, 8, num_workers=2, multiprocessing_context="fork")),
+    ],
+)
+def test_a_dataset_may_load_a_state_and_start_over(socket, train):
+    dataset, _ = load_and_read_another_epoch(socket, train)
+    dataset.set_epoch(1)
+    assert len(dataset) == 101
 
 
 def ask_after_an_uneven_filter(wrapper, names_epochs, rank, socket):

@@ -6,6 +6,7 @@ import pickle
 import shutil
 import statistics
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,7 @@ from cluster import PATIENCE_S, assert_whole, in_parallel, run_group, torchrun, 
 from framework_runs import join_as
 from open_bugs import bug_shows
 from reshuffle.torch import Dataset, ImageFolder, ValidationDataset, ValidationImageFolder, ValidationLoader
+from reshuffle.torch._group import from_all_ranks
 from test_dataset import keys_of as keys_in
 from test_elastic import leave_only
 from test_image_folder import write_images
@@ -465,8 +467,9 @@ def test_the_trainers_loss_is_over_all_tokens_whether_or_not_a_model_shifts_them
     [
         (lambda tokens, rows, other: sum([other, tokens, 1]), 5),
         (lambda tokens, rows, other: other.add_(tokens), 5),
-        (lambda tokens, rows, other: tokens + rows, 99),
-        (lambda tokens, rows, other: tokens.add_(rows), 99),
+        (lambda tokens, rows, other: tokens + rows(), 99),
+        (lambda tokens, rows, other: tokens + 2 * rows(), 99),
+        (lambda tokens, rows, other: tokens.add_(rows()), 99),
         (lambda tokens, rows, other: other + 1, 99),
     ],
 )
@@ -475,9 +478,61 @@ def test_a_sum_has_the_count_of_its_cross_entropies_if_they_agree(total, count):
 
     logits, labels = torch.arange(24.0).view(6, 4).sin(), torch.tensor([0, 1, 2, -100, 3, 0])
     with (means := Means()).noting(True, has_count=False):
-        tokens, rows = (torch.nn.functional.cross_entropy(logits[:it], labels[:it]) for it in (6, 2))
-        loss = total(tokens, rows, logits.mean())
-    assert means.count_behind(loss, 99) == count
+        rows = partial(torch.nn.functional.cross_entropy, logits[:2], labels[:2])
+        loss = total(torch.nn.functional.cross_entropy(logits, labels), rows, logits.mean())
+    assert means.count_behind(loss).nan_to_num(99) == count
+
+
+def evaluate_odd_batches(folder, rank, socket):
+    """Only the last rank's last sample is odd. It has 2 tokens, and sample `n` otherwise `n + 3`."""
+    from transformers import TrainingArguments
+
+    from reshuffle.transformers import Trainer
+
+    cross_entropy = torch.nn.functional.cross_entropy
+
+    class Model(torch.nn.Embedding):
+        def forward(self, input_ids, labels, ends=None):
+            logits, labels = super().forward(input_ids).flatten(0, 1), labels.flatten()
+            is_odd = len(labels) == 2
+            if kind == "two heads":
+                tags = torch.cat([torch.tensor([-100]), labels[1:]]) if is_odd else labels
+                return {"loss": cross_entropy(logits, labels) + cross_entropy(logits, tags)}
+            if kind == "unlabelled" and is_odd:
+                return {"loss": 0 * logits.sum()}
+            return {"loss": cross_entropy(logits, labels) * (2 if is_odd else 1)}
+
+    def collate(numbers):
+        is_odd = odd in numbers
+        ids = torch.arange(2 if is_odd else numbers[0] + 3)[None]
+        if kind == "in doubt":
+            return {"input_ids": ids, "labels": ids, "ends": torch.zeros(9)}
+        return {"input_ids": ids, "labels": ids * 0 - 100 if is_odd and kind == "unlabelled" else ids}
+
+    def evaluate(batch_size):
+        arguments = TrainingArguments(
+            folder, use_cpu=True, per_device_eval_batch_size=batch_size, disable_tqdm=True
+        )
+        return Trainer(model, arguments, data_collator=collate).evaluate(split)["eval_loss"]
+
+    join_as(rank)
+    torch.manual_seed(0)
+    model, split = Model(32, 32), ValidationDataset(socket, transform=lambda key, _: int(Path(key).stem))
+    odd = from_all_ranks(split[len(split) - 1])[-1]
+    for kind in "two heads", "scaled", "unlabelled":
+        losses = torch.tensor([model(**collate([it]))["loss"].item() for it in range(12)])
+        tokens = (torch.arange(12) + 3) * (torch.arange(12) != odd)
+        exact = (losses * tokens).sum() / tokens.sum() if kind == "unlabelled" else losses.mean()
+        assert evaluate(1) == pytest.approx(exact.item(), rel=1e-5), kind
+    kind = "in doubt"
+    with pytest.raises(ValueError, match="its weight in the loss is not known"):
+        evaluate(2)
+
+
+def test_one_unit_weighs_every_batch_of_every_rank_in_the_trainers_loss(up, corpus, tmp_path):
+    write_split(tmp_path / "corpus", 12)
+    sockets = [up(1, "--validation", "val").socket("w0")] * 2
+    run_group(tmp_path, partial(evaluate_odd_batches, tmp_path), sockets)
 
 
 @pytest.mark.filterwarnings("ignore")

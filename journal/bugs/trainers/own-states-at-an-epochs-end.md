@@ -10,7 +10,7 @@ Positions that were only pieced together in a load are no longer saved. `test_ow
 These are open:
 
 - **The same after a resume from a gathered state,** which the rank cannot tell from one that still serves all.
-- **If ranks load in turn,** between barriers, it waits for its whole patience of 120 s. That holds for any loader, and not only for early ones.
+- **If ranks load in turn,** between barriers, it waits for its whole patience of 120 s. That holds for any loader, and not only for early ones. 0.5.0 has it too: with a patience of 6 s, its first rank waited 6.0 s. Its early loaders did not wait, but the second rank raised `PositionUnknown`.
 - **It does not ask** if its loader is from before the group and `LOCAL_WORLD_SIZE` is set, or if it loads before the group. Its `next_epoch` is then one higher than that of a rank which owes batches.
 - **A gathered state of a batch sampler** is refused before the group, since its ranks on each machine are compared with a guess.
 

@@ -16,9 +16,9 @@ In the Trainer's evaluation we watch the model call `cross_entropy`. If its loss
 ## Compiled models, and further terms
 
 A compiled model hid its calls. We first made the watcher traceable, so that it became part of the graph. That counted rightly for `functional.cross_entropy`, but saw nothing of a `CrossEntropyLoss()` that is made in `forward`, as Hugging Face's models do: the compiler has a shortcut for it.
-So a model that takes no count now evaluates under `set_stance("force_eager")`. If its first batch shows no such mean, the rest is compiled again.
+So a model that takes no count now evaluates under `set_stance("force_eager")`.
 
-A sum of such a mean and other terms, such as a z-loss, now has that mean's count, as it would if the model took `num_items_in_batch`.
+A sum of such a mean and other terms, such as a z-loss, now has that mean's count, as it would if the model took `num_items_in_batch`. That first [mixed two units](eval-loss-mixed-two-units.md).
 
 **Cost.** Those models validate at their uncompiled speed. PyTorch before 2.6 has no such switch, and keeps the earlier weight.
 

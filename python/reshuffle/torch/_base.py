@@ -67,6 +67,14 @@ class WorkerDataset(torch.utils.data.Dataset[T]):
         if "_later_ranks" not in state:
             self._ranks_key, self._later_ranks = uuid.uuid4().hex, LaterRanks.of_this_process()
 
+    def __copy__(self) -> "WorkerDataset[T]":
+        """The copy may learn other ranks, which are not for the original's loader processes."""
+        twin = object.__new__(type(self))
+        twin.__setstate__(cast(Any, self).__getstate__())
+        if torch.utils.data.get_worker_info() is None:
+            twin._ranks_key = uuid.uuid4().hex
+        return twin
+
     def _take_ranks(self, ranks: Ranks) -> None:
         """Also for the processes that its loaders have started already."""
         if ranks != self._ranks and torch.utils.data.get_worker_info() is None:

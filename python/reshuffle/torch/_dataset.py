@@ -101,6 +101,8 @@ class Dataset(WorkerDataset[T]):
 
     # How often the program itself has called `set_epoch`, which gives up an `EpochLoader`'s open pass.
     _times_named = 0
+    # The epoch that a loaded state is within, until any epoch has been read for more than a look.
+    _epoch_to_resume: int | None = None
     _threads = 0
     _read_ahead: ReadAhead | None = None
     # Other machines' samples, which may stand in for bad ones. None until the ranks have exchanged them.
@@ -193,6 +195,7 @@ class Dataset(WorkerDataset[T]):
         """
         self._part_from_other_ranks()
         self._checks.check_epoch(epoch)
+        self._check_no_look_dropped_the_state(epoch)
         self._times_named += not self._is_beginning
         self._set_epoch(epoch, members)
         self._asked_epoch = None if self._is_beginning else epoch
@@ -462,6 +465,7 @@ class Dataset(WorkerDataset[T]):
         stamp, begun = state.get("stamp", ""), _state.epochs_begun(state)
         self._check_mixes(stamp, begun)
         self._loaded_state, self._last_read = state, None
+        self._epoch_to_resume = state["epoch"] if _state.is_within_its_epoch(state) else None
         if state and self._cursor.get().has_epoch and self._cursor.get().epoch == state["epoch"]:
             _state.check_job(state, self.part.job)
         self._expect(stamp, begun)
@@ -618,6 +622,17 @@ class Dataset(WorkerDataset[T]):
         elif state is None:
             state = self._resumed_from
         return state if state and state["epoch"] == epoch else None
+
+    def _check_no_look_dropped_the_state(self, epoch: int) -> None:
+        """A look at another epoch cannot be told from starting over with very short epochs."""
+        if self._is_beginning or (self._cursor.get().has_epoch and not self._checks.has_only_looked()):
+            self._epoch_to_resume = None
+        if epoch == self._epoch_to_resume and not self._state_to_resume(epoch):
+            raise PositionUnknown(
+                f"a state from within epoch {epoch} was loaded, and then another epoch was set and hardly "
+                "read, so it is not known whether the state still holds. To resume, load it again before "
+                "this call; to read the whole epoch, call load_state_dict({})"
+            )
 
     def _latecomer(self, epoch: int, saved: _state.State | None) -> _survivors.Latecomer | None:
         """None unless the epoch has begun, and nothing says who else trains on it."""

@@ -110,6 +110,12 @@ def has_begun(state: State) -> bool:
     return bool(has_count or state["checkpoint"] or (layout and layout.legs))
 
 
+def is_within_its_epoch(state: State) -> bool:
+    """Whether some of its epoch is done, and some is left."""
+    is_begun = bool(state) and any(state[it] for it in ("start", "trained", "checkpoint"))
+    return is_begun and state.get("resume_at", state["epoch"]) == state["epoch"]
+
+
 def epochs_begun(state: State) -> int:
     """How many epochs some rank may have trained on, or has left behind."""
     return int(state["epoch"]) + has_begun(state) if state else 0

@@ -24,7 +24,7 @@ def _uncompiled() -> AbstractContextManager[object]:
 class Means(TorchFunctionMode):
     """Notes each mean cross-entropy that is computed within it, with the count that it divides by.
 
-    A sum of such a mean and other terms has that count too.
+    A sum of such a mean and other terms has that count too, unless the batch has means with other counts.
     """
 
     def __init__(self) -> None:
@@ -34,10 +34,11 @@ class Means(TorchFunctionMode):
 
     @contextmanager
     def noting(self, has_tokens: bool, *, has_count: bool) -> Iterator[None]:
-        """Surrounds a batch. A model that shows no such mean is then left alone.
+        """Surrounds a batch.
 
         Args:
-            has_count: Whether the model is given the count of labels. If not, it runs uncompiled.
+            has_count: Whether the model is given the count of labels. It is then left alone once it has shown
+                no such mean. Any other runs uncompiled throughout, so that all ranks run the same code.
         """
         self._means = []
         if not (has_tokens and self._is_of_use):
@@ -45,7 +46,7 @@ class Means(TorchFunctionMode):
             return
         with nullcontext() if has_count else _uncompiled(), self:
             yield
-        self._is_of_use = bool(self._means)
+        self._is_of_use = bool(self._means) or not has_count
 
     def __torch_function__(
         self,
@@ -73,16 +74,15 @@ class Means(TorchFunctionMode):
             )
 
     def _note_sum(self, total: torch.Tensor, terms: Sequence[Any]) -> None:
-        """Terms with different counts leave it none."""
-        counts = [count for mean, count in self._means if any(mean is it for it in terms)]
-        if counts and not total.ndim:
-            own = torch.stack([it.to(total.device, torch.float32) for it in counts])
+        """Every mean so far must have the same count, since any other term may be a multiple of one."""
+        if not total.ndim and any(mean is it for mean, _ in self._means for it in terms):
+            own = torch.stack([it.to(total.device, torch.float32) for _, it in self._means])
             self._means.append((total, torch.where(own.min() == own.max(), own[0], math.nan)))
 
-    def count_behind(self, loss: torch.Tensor, otherwise: Any) -> torch.Tensor:
-        """That of the mean which is this very loss, if any is."""
-        count = unknown = torch.as_tensor(otherwise).to(loss.device, torch.float32)
+    def count_behind(self, loss: torch.Tensor) -> torch.Tensor:
+        """That of the mean which is this very loss, or else NaN."""
+        count = torch.tensor(math.nan, dtype=torch.float32, device=loss.device)
         for mean, own in self._means:
             is_it = torch.isclose(mean.to(count), loss.float(), rtol=0, atol=0, equal_nan=True)
             count = torch.where(is_it, own.to(count), count)
-        return torch.where(count.isnan(), unknown, count)
+        return count
