@@ -150,6 +150,8 @@ A *case*, such as `corpus/tar_zero_filled`, is the script that first showed a bu
 - [A resumed validation read only part of the split](trainers/a-resumed-validation-was-partial.md)
 - [A dataset from a checkpoint kept one rank's share](trainers/a-pickled-dataset-kept-its-ranks.md)
 - [A look at another epoch dropped a loaded state](trainers/a-look-dropped-a-loaded-state.md)
+- [`eval_loss` mixed two units](trainers/eval-loss-mixed-two-units.md)
+- [A dataset's copy told its ranks to the original's processes](trainers/a-copy-told-its-originals-processes.md)
 - [A private job's dead worker stayed dead](trainers/a-private-jobs-worker-stayed-dead.md)
 - [A new loader hid a prefetcher's error](trainers/a-new-loader-hid-a-prefetchers-error.md)
 
